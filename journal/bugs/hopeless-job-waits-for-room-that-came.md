@@ -11,4 +11,6 @@ It is still spared for two minutes, and for 15 while room is missing, as when so
 
 **Tests.** In `SpaceTest`, `besideALargeOneItLeavesTheDisksAloneUntilThatRoomIsBackAndFailsAfterOneTryWithIt` and the one after it.
 
+On three disks of 200 MiB with a delete delay of 3 s, the older of two hopeless jobs failed after 166 s. Before, it was still running when the run was stopped at 334 s. One that fitted alone succeeded in 95 s. Each was run once.
+
 **Cost.** A job without an estimate of its output waits for all of that room, or four minutes, even if a part would do. Files that are removed meanwhile pass for that room.

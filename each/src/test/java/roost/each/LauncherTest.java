@@ -101,14 +101,14 @@ class LauncherTest {
   private static final String SLOW_HELPER =
       """
       mkfifo fifo
-      bash -c 'tidy() { sleep 3.5; %s; }; trap tidy TERM; echo $$ >pid
+      bash -c 'tidy() { : >tidying; sleep 3.5; %s; }; trap tidy TERM; echo $$ >pid
         while :; do read -t 0.1 <>fifo; done' &
       until [ -s pid ]; do sleep 0.01; done
       """;
 
   /** The shell has taken the signal, so that none is pending. */
   private static final String KILL_AND_SEE_IT_TIDY =
-      "kill $!; until grep -qs \"(sleep) . $! \" /proc/[0-9]*/stat; do sleep 0.01; done";
+      "kill $!; until [ -e tidying ]; do sleep 0.01; done";
 
   @ParameterizedTest
   @ValueSource(strings = {"exit 143", "trap - TERM; kill $$"})
