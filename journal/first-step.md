@@ -65,3 +65,5 @@ It now has [a kernel of its own](disease-rows.md), and [goes on to larger draws,
 `NearlyWholeDesign` draws studies whose figures lie near their limits: calls missing by status, by age and status, or in a small cluster; frequencies that no line describes; absent batches.
 147 such designs of 20,000 samples, and 177 of `RandomDesign`, held 8,158 rows of this tier to the full fits. None failed, and the worst used 0.40 of the accuracy.
 At 500,000 samples, 18,648 rows of 21 diseases were held to the earlier code's, with absent batches and dosages. The worst difference was 0.19 of the accuracy. That is far short of the second tier's million rows.
+
+**The cancelling errors of U and V** were suspected of taking too much credit. They don't. With s = δV/V, Z's error is (δU − δV·U/2V)/√V plus terms of the second order. `SecondStep.cancelled` takes off only the difference between two bounds on that first term, and `Score.excess` keeps the second-order ones whole. In 75 new designs of `FirstStepTest`, the worst of 2,365 rows of this tier used 0.32 of the accuracy.

@@ -14,6 +14,6 @@
 
 ## A spread that grows with the mean
 
-That range refused right rows of every sixth `--diverse` phenotype, and for a while any raised P passed there. The checker now also draws from residuals that it scales by their regression on the fitted value. It allows a fifth of the score either way, and that the wildest of a few carriers lies in a stratum of 20. `ScanCheckerTest.soMustOneWhoseSpreadGrowsWithItsMean` holds that to a normal tail.
+That range refused right rows of every sixth `--diverse` phenotype, and for a while any raised P passed there. The checker now also draws from residuals that it scales by their regression on the fitted value. It allows a fifth of the score either way. Up to 64 carriers' score may count a third less, and the wildest of them may lie in a stratum of 20. Each of those two allowances followed one right row that was refused, among about 1,500 `SKEWED` rows of five generated cohorts. `ScanCheckerTest.soMustOneWhoseSpreadGrowsWithItsMean` holds that to a normal tail.
 
 Real scans also showed a right row that the first range refused, whose 76 carriers gather in one ancestry. Such rows get that fifth too, which is looser than the 8% before.

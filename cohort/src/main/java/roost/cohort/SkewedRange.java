@@ -31,6 +31,9 @@ record SkewedRange(double least, double greatest) {
    */
   private static final double LEAST_IN_GROUPS = 0.8;
 
+  /** A few carriers may all lie in one small stratum, whose spread is far less certain. */
+  private static final double LEAST_OF_FEW = 0.65;
+
   private static final int SMALLEST_STRATUM = 20;
 
   /** No sample's spread is taken to be a smaller share of the mean one. */
@@ -56,7 +59,8 @@ record SkewedRange(double least, double greatest) {
       DrawnTail scaled = new DrawnTail(each(called, i -> g[i] * spreads[i]), even);
       least = Math.min(least, scaled.log10P(score / LEAST_IN_GROUPS));
       double more = areFew ? log10InSmallestStratum(carriers, even) : 0;
-      greatest = Math.max(greatest, scaled.log10P(LEAST_IN_GROUPS * score) + more);
+      double share = areFew ? LEAST_OF_FEW : LEAST_IN_GROUPS;
+      greatest = Math.max(greatest, scaled.log10P(share * score) + more);
     }
     // The carriers' own residuals are one of the draws.
     least = Math.max(least, -carriers.length * Math.log10(r.length));
