@@ -73,7 +73,7 @@ In 30 drawn studies with batches of 2 to 68, each test of each kind of phenotype
 
 ## SKAT in a substudy
 
-A tester saw one SKAT row of 2e-4 among 60, where [a substudy's gaps are filled with too small a mean](bugs/gaps-in-a-substudy-make-gene-hits.md). It did not repeat. In a substudy of a fifth, a clinic had values two deviations higher and lacked up to 70% of a variant's calls. Six such designs with 20 to 150 genes gave a mean −log₁₀ P of 0.19 to 0.53, where 0.43 is right, and no SKAT row under 0.003. The highest was 0.51 with the right means too. The covariates of the gaps take what the means leave.
+A tester saw one SKAT row of 2e-4 among 60, where [a substudy's gaps are filled with too small a mean](bugs/gaps-in-a-substudy-make-gene-hits.md). It did not repeat. In a substudy of a fifth, a clinic had values two deviations higher and lacked up to 70% of a variant's calls. Thirteen runs of such designs, with 20 or 150 genes, gave a mean −log₁₀ P of 0.19 to 0.53, where 0.43 is right, and no SKAT row under 0.003. The highest was 0.51 with the right means too. The covariates of the gaps take what the means leave.
 
 ## What is left
 

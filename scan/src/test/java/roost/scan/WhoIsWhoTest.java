@@ -19,6 +19,7 @@ import roost.api.BadInputException;
 import roost.scan.BinaryFiles.Marker;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.joined.Form;
+import roost.testing.KnownBug;
 
 /** Without a table, roost genotypes finds the people that a scan finds, or refuses to guess. */
 class WhoIsWhoTest extends ScanFixture {
@@ -273,6 +274,18 @@ class WhoIsWhoTest extends ScanFixture {
     file("a.fam", names.stream().map(name -> filler + name + " 0 0 0 -9\n").collect(joining()));
     remove("plate1 P3");
     assertRefused("plate2" + between + "P3'", "second run");
+  }
+
+  @Test
+  @KnownBug("A file that has its IIDs more than twice passes for one of families")
+  void alsoIfOneFileHasManyRuns() throws IOException {
+    List<String> names = numbered(i -> "plate" + i % 5 + " P" + (i - 1) / 5);
+    List<Marker> markers = List.of(new Marker("1", 1, ".", "A", "C", "0000011111".repeat(2)));
+    files.put("a.bed", BinaryFiles.bed(markers));
+    file("a.bim", BinaryFiles.bim(markers));
+    file("a.fam", names.stream().map(name -> name + " 0 0 0 -9\n").collect(joining()));
+    remove("plate1 P3");
+    assertRefused("second run");
   }
 
   @Test
