@@ -29,6 +29,7 @@ final class Bystander {
   private static final int CLOSED_BYTES = 4096;
   private static final int LEAST_BYTES = 256;
   private static final int MOST_BYTES = 256 << 10;
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   private final String top = "/bystander/" + System.nanoTime();
   private final List<RoostClient> analysts;
@@ -69,7 +70,8 @@ final class Bystander {
     List<Future<String>> stored = new ArrayList<>();
     for (int number = 0; number < FOLDERS * FILES_PER_FOLDER; number++) {
       String path = top + "/stored/" + number % FOLDERS + "/" + number;
-      stored.add(calls.submit(() -> write(admin, path, storedContent(path))));
+      int size = storedBytes(number);
+      stored.add(calls.submit(() -> write(admin, path, content(path, size))));
     }
     for (Future<String> file : stored) {
       file.get();
@@ -84,7 +86,7 @@ final class Bystander {
     Call checkClosed =
         reader -> {
           for (String path = closed.poll(); path != null; path = closed.poll()) {
-            read(reader, path, content(path, CLOSED_BYTES));
+            read(reader, path, CLOSED_BYTES);
           }
         };
     try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -131,7 +133,7 @@ final class Bystander {
   private void readPopular(RoostClient analyst) throws IOException {
     int number = popular(FOLDERS * FILES_PER_FOLDER);
     String path = top + "/stored/" + number % FOLDERS + "/" + number;
-    read(analyst, path, storedContent(path));
+    read(analyst, path, storedBytes(number));
   }
 
   private void listPopular(RoostClient analyst) throws IOException {
@@ -159,9 +161,9 @@ final class Bystander {
     return path;
   }
 
-  private static void read(RoostClient client, String path, byte[] content) throws IOException {
+  private static void read(RoostClient client, String path, int size) throws IOException {
     try (InputStream in = client.open(path)) {
-      if (!Arrays.equals(in.readAllBytes(), content)) {
+      if (!Arrays.equals(in.readAllBytes(), content(path, size))) {
         throw new AssertionError(path + " has the wrong bytes");
       }
     } catch (RoostException e) {
@@ -172,9 +174,10 @@ final class Bystander {
     }
   }
 
-  private static byte[] storedContent(String path) {
-    double draw = new SplittableRandom(path.hashCode()).nextDouble();
-    return content(path, (int) (LEAST_BYTES * Math.pow(MOST_BYTES / LEAST_BYTES, draw)));
+  /** Evenly spread. If they were drawn, the few popular files would set a run's load by chance. */
+  private static int storedBytes(int number) {
+    double place = (0.5 + number * GOLDEN_RATIO) % 1;
+    return (int) (LEAST_BYTES * Math.pow(MOST_BYTES / LEAST_BYTES, place));
   }
 
   private static byte[] content(String path, int bytes) {
