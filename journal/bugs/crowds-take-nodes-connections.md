@@ -6,7 +6,7 @@ A tester, a model, saw 10,000 of a worker's 12,000 connections taken by 5,500 st
 And after a revocation, each of a worker's readers asked the leader the same question.
 
 **Fix.** A node always accepts. Other nodes have places too, and one that finds none is still served if it comes for a heartbeat, Raft, a witness's record or the scheduler's session.
-A caller's greeting says whether it is a node or an admin, and each has a lobby of its own, whose key exchanges go first. A key exchange has a desk, which it loses only by 5 s of silence. Readers wait for the first to ask about a right.
+A caller's greeting says whether it is a node or an admin, and each has a lobby of its own, whose key exchanges go first. A key exchange has a desk, which it loses only by 5 s of silence. One whose caller has hung up in line is not computed. Readers wait for the first to ask about a right.
 [Why so](../limits-of-servers-and-writers.md).
 
 **Tests.** `PlacesTest.busyNodesKeepOutNeitherHeartbeatsNorTheAdmin`, `ReceptionTest`, `TurnstileTest.nodesAndAdminsGoBeforeLaterClients` and `ReadGuardTest.oneQuestionServesAllReadersWhoseTicketsHaveExpired`.

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import roost.wire.methods.MemberMethods;
 import roost.wire.proto.Empty;
+import roost.wire.proto.ErrorCode;
 import roost.wire.proto.MovedMembers;
 import roost.wire.rpc.Rpc;
 
@@ -33,13 +33,13 @@ final class MemberList {
   }
 
   /** Until the Rpc is closed. */
-  void keepFresh(Supplier<String> inUse) {
+  void keepFresh(LeaderSearch leader) {
     Threads.start(
         () -> {
           try {
             Thread.sleep(REFRESH.toMillis());
             while (!rpc.isClosed()) {
-              Thread.sleep(Math.max(REFRESH.toMillis(), refresh(inUse.get())));
+              Thread.sleep(Math.max(REFRESH.toMillis(), refresh(leader)));
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -48,18 +48,26 @@ final class MemberList {
   }
 
   /** Returns how many milliseconds the member wants until the next time. */
-  private long refresh(String inUse) {
-    for (String address : inOrderOfAsking(inUse)) {
+  private long refresh(LeaderSearch leader) {
+    for (String address : inOrderOfAsking(leader.current())) {
       try {
         MovedMembers moved =
             rpc.call(address, MemberMethods.MOVED, Empty.getDefaultInstance(), Rpc.SILENCE);
         learn(moved);
         return moved.getAskAgainMillis();
       } catch (RoostException away) {
-        // The next one may know.
+        // The owner's next call need not wait out the same silence.
+        if (isUnanswered(away)) {
+          leader.moveOn(address, "", 0);
+        }
       }
     }
     return 0;
+  }
+
+  private static boolean isUnanswered(RoostException failure) {
+    return failure.code() == ErrorCode.CONNECTION_LOST
+        || (failure.code() == ErrorCode.UNREACHABLE && !failure.failure().getHeldBack());
   }
 
   /** One that costs no handshake, or else any, so that idle clients don't all go to the leader. */

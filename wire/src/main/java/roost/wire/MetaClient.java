@@ -73,7 +73,7 @@ public final class MetaClient {
     this.dates = new CommandDates(rpc);
     this.spread = new ReadSpread(rpc, this.members);
     this.leader = new LeaderSearch(rpc, this.members);
-    this.members.keepFresh(leader::current);
+    this.members.keepFresh(leader);
   }
 
   public Rpc rpc() {

@@ -340,6 +340,22 @@ class MetaClientTest {
   }
 
   @Test
+  @Timeout(60)
+  void anIdleClientLeavesADeadLeaderBeforeItsNextCall() throws Exception {
+    String dead = member(_ -> Reply.getDefaultInstance());
+    String successor = member(_ -> Reply.getDefaultInstance());
+    MetaClient client = new MetaClient(rpc, List.of(dead, successor));
+    client.follow(dead);
+    client.mutate(Command.newBuilder());
+
+    servers.getFirst().close();
+
+    while (!client.retry(address -> address).equals(successor)) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void aCommandThatIsTurnedAwayReturnsToTheSameMemberAtTheTimeItIsTold() throws IOException {
     Failure.Builder busy = Failure.newBuilder().setCode(ErrorCode.NOT_LEADER).setHeldBack(true);
     List<Long> arrivals = new CopyOnWriteArrayList<>();

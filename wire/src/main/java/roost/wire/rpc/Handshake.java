@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import roost.wire.RoostException;
 import roost.wire.access.Caller;
 import roost.wire.access.Credential;
@@ -65,7 +64,7 @@ final class Handshake {
     byte[] binding = PLAIN;
     if (!ours.allowsPlainWith(theirs)) {
       requireKey(ours, link);
-      Executor computing = reception.awaitKeyExchange(link, theirs.rank());
+      TlsRecords.Tasks computing = reception.awaitKeyExchange(link, theirs.rank());
       binding = link.encrypt(node.tls().serverEngine(), computing);
     }
     byte[] transcript = transcript(theirs, ours, binding);

@@ -7,7 +7,6 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -178,7 +177,7 @@ final class Link implements AutoCloseable, Watchdog.Watched {
     return encrypt(engine, Runnable::run);
   }
 
-  byte[] encrypt(SSLEngine engine, Executor tasks) throws RoostException {
+  byte[] encrypt(SSLEngine engine, TlsRecords.Tasks tasks) throws RoostException {
     return encrypt((early, receive, send) -> new TlsRecords(engine, tasks, early, receive, send));
   }
 
@@ -331,6 +330,11 @@ final class Link implements AutoCloseable, Watchdog.Watched {
   boolean wake() {
     liftLimit();
     restingSince = NEVER;
+    return isQuiet();
+  }
+
+  /** For a peer that has nothing to say just now. If it did, or has hung up, the link is spoilt. */
+  boolean isQuiet() {
     try {
       socket.configureBlocking(false);
       boolean quiet = !buffered.hasRemaining() && socket.read(ByteBuffer.allocate(1)) == 0;

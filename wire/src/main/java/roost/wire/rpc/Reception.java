@@ -1,8 +1,9 @@
 package roost.wire.rpc;
 
+import java.io.EOFException;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import roost.wire.RoostException;
 
 /**
@@ -29,10 +30,26 @@ final class Reception {
   }
 
   /** Waits until the caller has begun its key exchange and has a desk. Returns where to compute. */
-  Executor awaitKeyExchange(Link link, Rank rank) throws RoostException {
+  TlsRecords.Tasks awaitKeyExchange(Link link, Rank rank) throws RoostException {
     link.awaitBytes();
     lobbyOf(rank).awaitDesk(link);
-    return work -> COMPUTING.pass(rank, work);
+    AtomicBoolean begun = new AtomicBoolean();
+    return step -> {
+      boolean isFirst = !begun.getAndSet(true);
+      COMPUTING.pass(rank, () -> runUnlessGone(step, link, isFirst));
+      if (!link.isOpen()) {
+        throw new EOFException("gone before its turn");
+      }
+    };
+  }
+
+  /** A caller waits for the first step's answer, unless it has given up in line. */
+  private static void runUnlessGone(Runnable step, Link link, boolean isFirst) {
+    if (isFirst && !link.isQuiet()) {
+      link.close();
+    } else {
+      step.run();
+    }
   }
 
   void leave(Link link) {

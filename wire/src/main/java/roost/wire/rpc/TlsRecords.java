@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLEngine;
@@ -26,10 +25,16 @@ final class TlsRecords implements TlsSession {
   private static final int BATCH_BYTES = 5 * RECORD_BYTES;
   private static final int QUIET_BYTES = 1 << 10;
   private static final int MOST_OWED_BYTES = 512;
+  private static final int ONE_RECORD_BYTES = RECORD_BYTES + 2 * MOST_OWED_BYTES;
   private static final BlockingQueue<ByteBuffer> SPARE_BATCHES = new ArrayBlockingQueue<>(64);
 
+  /** Runs the engine's costly steps, each on the thread that hands it in. */
+  interface Tasks {
+    void run(Runnable task) throws IOException;
+  }
+
   private final SSLEngine engine;
-  private final Executor tasks;
+  private final Tasks tasks;
   private final Transfer receive;
   private final Transfer send;
   private final ReentrantLock writing = new ReentrantLock();
@@ -44,11 +49,8 @@ final class TlsRecords implements TlsSession {
 
   private @Nullable ByteBuffer batch;
 
-  /**
-   * {@code early} holds what was read ahead from the socket. {@code tasks} must run each at its
-   * caller.
-   */
-  TlsRecords(SSLEngine engine, Executor tasks, ByteBuffer early, Transfer receive, Transfer send) {
+  /** {@code early} holds what was read ahead from the socket. */
+  TlsRecords(SSLEngine engine, Tasks tasks, ByteBuffer early, Transfer receive, Transfer send) {
     this.engine = engine;
     this.tasks = tasks;
     this.receive = receive;
@@ -119,9 +121,9 @@ final class TlsRecords implements TlsSession {
     }
   }
 
-  private void runTasks() {
+  private void runTasks() throws IOException {
     for (Runnable task; (task = engine.getDelegatedTask()) != null; ) {
-      tasks.execute(task);
+      tasks.run(task);
     }
   }
 
@@ -161,7 +163,9 @@ final class TlsRecords implements TlsSession {
   public void write(ByteBuffer... buffers) throws IOException {
     writing.lock();
     try {
-      ByteBuffer outgoing = borrow();
+      // Thousands may wait here for slow readers.
+      boolean isShort = Link.remaining(buffers) <= RECORD_BYTES;
+      ByteBuffer outgoing = borrow(isShort ? ONE_RECORD_BYTES : BATCH_BYTES);
       boolean more;
       do {
         SSLEngineResult result = wrap(buffers, outgoing);
@@ -170,12 +174,14 @@ final class TlsRecords implements TlsSession {
         }
         more =
             Link.remaining(buffers) > 0 || result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
-        if (!more || outgoing.remaining() < RECORD_BYTES + 2 * MOST_OWED_BYTES) {
+        if (!more || outgoing.remaining() < ONE_RECORD_BYTES) {
           send.move(outgoing.flip());
           outgoing.clear();
         }
       } while (more);
-      var unused = SPARE_BATCHES.offer(outgoing);
+      if (outgoing.capacity() == BATCH_BYTES) {
+        var unused = SPARE_BATCHES.offer(outgoing);
+      }
     } finally {
       writing.unlock();
     }
@@ -200,7 +206,11 @@ final class TlsRecords implements TlsSession {
   }
 
   private static ByteBuffer borrow() {
+    return borrow(BATCH_BYTES);
+  }
+
+  private static ByteBuffer borrow(int leastBytes) {
     ByteBuffer spare = SPARE_BATCHES.poll();
-    return spare == null ? ByteBuffer.allocate(BATCH_BYTES) : spare.clear();
+    return spare == null ? ByteBuffer.allocate(leastBytes) : spare.clear();
   }
 }

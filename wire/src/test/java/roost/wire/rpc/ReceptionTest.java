@@ -2,9 +2,14 @@ package roost.wire.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static roost.wire.rpc.EchoServer.TIMEOUT;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +66,26 @@ class ReceptionTest {
     assertThat(earlier).isNotDone();
     lobby.leave(served);
     assertThat(earlier.get().isOpen()).isTrue();
+  }
+
+  @Test
+  void aCallerThatHasHungUpCostsNoKeyExchange() throws IOException {
+    Reception reception = new Reception();
+    try (ServerSocketChannel port = ServerSocketChannel.open()) {
+      port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      try (SocketChannel caller = SocketChannel.open(port.getLocalAddress())) {
+        caller.write(ByteBuffer.allocate(1));
+      }
+      SocketChannel accepted = port.accept();
+      Link link = new Link(accepted, "a caller", TIMEOUT);
+      links.add(link);
+      TlsRecords.Tasks tasks = reception.awaitKeyExchange(link, Rank.CLIENT);
+      link.read(ByteBuffer.allocate(1));
+      assertThat(accepted.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+
+      assertThatThrownBy(() -> tasks.run(() -> fail("It was computed")))
+          .hasMessageContaining("gone");
+    }
   }
 
   private FutureTask<Link> inLine() throws IOException {
