@@ -51,10 +51,13 @@ Three workers on three busy cores, one run each. Rows were the same at every siz
 
 No runner crashed in the last column. The first account of a fit refused one of 70 phenotypes that passes, since it added up steps that follow each other.
 
+Two dosage scans, a fit of 120 phenotypes and a gene test, all at once at 1g, took turns and all succeeded in 155 s. Two runners crashed there in the sample tasks, as the third item below says. No try was lost.
+`RowBench` has an ample heap, and kept its digest. Its last pass took 173 and 213 µs a row, against 179 and 163 before, beside a load of 200.
+
 ## Left
 
 - A task that waits for memory keeps its slot, and a higher job waits for the lower one's running pieces. That takes a heap in which not even their least fits together.
 - Buffers that are in use when another scan arrives shrink only with their next block.
-- Maps and other built-in jobs reserve nothing, and keep to their slots' shares.
+- Maps and other built-in jobs reserve nothing. Each task that reads a `.sample` of 160,000 people takes 25 MB for it, so three of them beside a table can still crash a runner of 117 MB. They then run again apart.
 - The check runs on one worker. A smaller one runs an oversized scan alone, and may still crash.
 - A fit is refused only after its first stage, since its blocks depend on the variants.
