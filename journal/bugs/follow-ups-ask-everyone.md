@@ -8,3 +8,5 @@ Now the scheduler remembers where earlier follow-ups found each partition, and a
 If it doesn't, dies, or has forgotten the night's records, everyone is asked as before, and nothing is placed until they have answered. So the first follow-ups after a night or an election still ask everyone.
 
 `SuccessionTest.aSecondFollowUpAsksOnlyItsHome` failed before, and its three neighbours show the ways back. A wrong hint costs one more round of questions.
+
+On 600 workers, follow-ups also crowded onto the few machines that held their table, since seats were counted by worker and six shared a machine. They are now counted by machine, which `followUpsTakeAMachineEachIfWorkersShareOne` shows.

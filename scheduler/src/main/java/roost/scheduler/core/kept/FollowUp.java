@@ -1,6 +1,7 @@
 package roost.scheduler.core.kept;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -164,11 +165,19 @@ public final class FollowUp {
    */
   private @Nullable Worker warmestBeside(List<Worker> holders, Task check) {
     List<String> racks = holders.stream().map(Worker::rack).toList();
-    return crew.inService().stream()
-        .filter(worker -> racks.contains(worker.rack()) && isUsable(worker) && check.suits(worker))
+    List<Worker> near =
+        crew.inService().stream().filter(each -> racks.contains(each.rack())).toList();
+    Map<String, Integer> seatedByMachine = new HashMap<>();
+    near.forEach(
+        each ->
+            seatedByMachine.merge(each.info().getMachine(), each.seatedJobs.size(), Integer::sum));
+    return near.stream()
+        .filter(worker -> isUsable(worker) && check.suits(worker))
         .min(
             Comparator.comparingInt(
-                    (Worker worker) -> worker.seatedJobs.size() / Math.min(SEATS, worker.slots()))
+                    (Worker worker) ->
+                        seatedByMachine.getOrDefault(worker.info().getMachine(), 0)
+                            / Math.min(SEATS, worker.slots()))
                 .thenComparing(worker -> !holders.contains(worker))
                 .thenComparingLong(
                     worker -> new SplittableRandom(tableKey + worker.name().hashCode()).nextLong()))

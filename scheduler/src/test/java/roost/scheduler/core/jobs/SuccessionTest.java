@@ -210,6 +210,22 @@ class SuccessionTest {
   }
 
   @Test
+  void followUpsTakeAMachineEachIfWorkersShareOne() throws IOException {
+    for (String name : List.of("a1", "a2")) {
+      script.attach(Script.hello(name).setWorker(Script.info(name).toBuilder().setMachine("a")));
+    }
+    script.groups.put(3, List.of("a1", "a2", "b1"));
+    staged.add(Inputs.file("table", Inputs.extent(3, 1, 0, 1 << 20)));
+    List<String> seats = new ArrayList<>();
+    for (id = 1; id <= 3; id++) {
+      submitAndCheck(followUp().addReferences("table"), true);
+      seats.add(checker);
+    }
+
+    assertThat(seats).contains("b1", "b2");
+  }
+
+  @Test
   void aFollowUpsFinisherThatStallsOnItsSeatIsBackedUpElsewhere() throws IOException {
     begin(spec().setReduces(1).setHasFinisher(true).addAllKeyRanges(keys("c", "d")), true);
     log();
