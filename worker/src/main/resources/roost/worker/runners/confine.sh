@@ -55,17 +55,28 @@ for path in "${paths[@]}"; do
   [[ -z $source ]] || exec {source}<&-
 done
 
+stays_writable() { [[ ${rules[$1]:-} =~ ^(writable|from=|size=) ]]; }
+
 # With a namespace of processes, this shell is the first in it, and no other mount stays writable.
 if (($$ == 1)); then
   # The runner's own message queues, where the machine shows any.
   mount --no-mtab --types mqueue own /dev/mqueue 2>/dev/null || true
-  mounts=$(findmnt --raw --noheadings --uniq --output TARGET --options rw \
+  # One call, mount_setattr, reaches even the mounts below a share that hangs. It takes Linux 5.12,
+  # and the shell can't make it. The loop below does whatever is left.
+  writable=(/proc /sys /dev /dev/pts)
+  for path in "${paths[@]}"; do
+    ! stays_writable "$path" || writable+=("$path")
+  done
+  # shellcheck disable=SC2016
+  perl -e 'sub change { my ($path, $flags, @read_only) = @_; syscall(442, -1, $path, $flags, my $attributes = pack("Q4", @read_only), 32) }
+    change("/", 0x8000, 1, 0); change($_, 0, 0, 1) for @ARGV' "${writable[@]}" 2>/dev/null || true
+  mounts=$(findmnt --raw --noheadings --nocanonicalize --uniq --output TARGET --options rw \
     --types noproc,devtmpfs,devpts,sysfs,nsfs,autofs)
   mapfile -t paths <<<"$(printf %b "$mounts")"
 fi
 for path in "${paths[@]}"; do
-  # A mount that has been covered is out of reach.
-  [[ ${rules[$path]:-} =~ ^(writable|from=|size=) ]] || mount --no-mtab --options remount,bind,ro "$path" 2>/dev/null ||
+  # A mount that has been covered is out of reach. To canonicalize would ask a share's server.
+  stays_writable "$path" || mount --no-mtab --no-canonicalize --options remount,bind,ro "$path" 2>/dev/null ||
     ! mountpoint --quiet "$path" || { echo "Cannot make $path read-only" >&2 && exit 1; }
 done
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,34 @@ class ConfinementTest {
     Files.setAttribute(neighbour, "unix:uid", 12345);
 
     assertThat(run(confined("echo started", disk, List.of(neighbour)))).containsExactly("started");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mount -t tmpfs below hung/below", "PATH=$PWD/no-perl:$PATH"})
+  void aHungShareStopsNoRunnerAndIsReadOnlyWhenItWakes(
+      String setUp, @TempDir Path disk, @TempDir Path folder) throws Exception {
+    String hang =
+        """
+        cd "$0"; mkdir -p real/below hung no-perl; ln -s /bin/false no-perl/perl
+        bindfs -f -o attr_timeout=0,entry_timeout=0 real hung & daemon=$!
+        until mountpoint -q hung; do kill -0 $daemon || exit; sleep 0.1; done
+        %s; kill -STOP $daemon; echo hangs
+        timeout -s KILL 60 "$@" | { read -r said; echo "$said"; kill -CONT $daemon; cat; }
+        kill -KILL $daemon; wait 2>/dev/null
+        """
+            .formatted(setUp);
+    String job =
+        "echo started; cd '%s'; LC_ALL=C touch hung/a hung/below/a 2>&1 | cut -d: -f3"
+            .formatted(folder);
+    List<String> line = new ArrayList<>(List.of("unshare", "--mount", "bash", "-c", hang));
+    line.add(folder.toString());
+    line.addAll(confined(job, disk, List.of()));
+
+    List<String> said = run(line);
+
+    assumeThat(said).as("It takes root and FUSE").contains("hangs");
+    assertThat(said)
+        .startsWith("hangs", "started", " Read-only file system", " Read-only file system");
   }
 
   @Test
