@@ -91,7 +91,7 @@ final class MountedInputs implements Tree {
   }
 
   @Override
-  public List<Node> list(String path, String afterName) {
+  public List<Node> list(String path, String afterName, int most) {
     return List.of();
   }
 

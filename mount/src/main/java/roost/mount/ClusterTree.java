@@ -19,8 +19,6 @@ import roost.wire.proto.StatReply;
 
 /** All that one client may see. It keeps nothing, so each open is checked and audited. */
 public final class ClusterTree implements Tree {
-  private static final int ENTRIES_OF_A_PAGE = 4096;
-
   private final RoostClient client;
   private final Namespace names;
   private final Readers readers = new Readers();
@@ -37,13 +35,13 @@ public final class ClusterTree implements Tree {
   }
 
   @Override
-  public List<Node> list(String folder, String afterName) throws IOException {
+  public List<Node> list(String folder, String afterName, int most) throws IOException {
     ListRequest request =
         ListRequest.newBuilder()
             .setPath(folder)
             .setWithExtents(true)
             .setFrom(afterName)
-            .setMostEntries(ENTRIES_OF_A_PAGE)
+            .setMostEntries(most)
             .build();
     String before = RoostPaths.child(folder, afterName);
     List<Node> page = new ArrayList<>();

@@ -204,6 +204,25 @@ class MountTest extends AnalystsTools {
   }
 
   @Test
+  void anOldCommandsEndLeavesANewMountOnItsFolder() throws Exception {
+    assertThat(
+            run(
+                MOUNT
+                    + """
+                    start again ann
+                    old=$(cat again.pid)
+                    exec 4<again/ann/c/large.bed
+                    fusermount3 -uz again
+                    start again ann 4<&-
+                    kill $old
+                    await eval '! kill -0 $old 2>/dev/null'
+                    ls again/ann/c/large.bed
+                    fusermount3 -u again
+                    """))
+        .isEqualTo("again/ann/c/large.bed\n");
+  }
+
+  @Test
   void aMountThatIsSlowToDieIsRemovedToo() throws Exception {
     String said =
         run(

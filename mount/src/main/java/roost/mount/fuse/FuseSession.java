@@ -34,12 +34,12 @@ public final class FuseSession {
   private static final int OPERATIONS = 42;
 
   private final long session;
-  private final Runnable afterUnmount;
+  private final Runnable removal;
   private final AtomicBoolean unmounted = new AtomicBoolean();
 
-  private FuseSession(long session, Runnable afterUnmount) {
+  private FuseSession(long session, Runnable removal) {
     this.session = session;
-    this.afterUnmount = afterUnmount;
+    this.removal = removal;
   }
 
   /**
@@ -59,7 +59,16 @@ public final class FuseSession {
     Operations operations = new Operations(tree, Structs.Owner.ofThisProcess(), failures);
     DeadMountWatch watch = new DeadMountWatch(folder);
     long session = start(operations, List.of("roost", "-o", OPTIONS), folder.toString());
-    FuseSession mounted = new FuseSession(session, watch::cancel);
+    String device = MountPoint.deviceAt(folder);
+    Runnable removal =
+        () -> {
+          // libfuse goes by the path, which after a lazy unmount may be another mount's.
+          if (MountPoint.deviceAt(folder).equals(device)) {
+            SESSION_UNMOUNT.call(session);
+          }
+          watch.cancel();
+        };
+    FuseSession mounted = new FuseSession(session, removal);
     Thread.ofPlatform().daemon().name("mount-pages").start(() -> mounted.sweep(operations.pages()));
     return mounted;
   }
@@ -131,8 +140,7 @@ public final class FuseSession {
   /** For a process that is about to end. Files that are still open then give errors. */
   public void unmount() {
     if (!unmounted.getAndSet(true)) {
-      SESSION_UNMOUNT.call(session);
-      afterUnmount.run();
+      removal.run();
     }
   }
 }

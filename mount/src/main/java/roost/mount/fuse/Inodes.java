@@ -62,7 +62,7 @@ final class Inodes {
     return file != null ? file : folders.nodes.get(number);
   }
 
-  private static long bytesOf(Node node) {
+  static long bytesOf(Node node) {
     return BYTES_OF_AN_ENTRY + 2L * node.path().length();
   }
 }

@@ -10,17 +10,22 @@ final class OpenFolder {
   /** An older page is fetched again, so that the kernel can keep its entries for a while. */
   private static final long MOST_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final int BYTES_OF_A_USUAL_NAME = 128;
+
   /** Consecutive entries, as they were at some time after {@code askedNanos}. */
   record Page(List<Node> entries, long askedNanos) {}
 
   final Node folder;
   private final Tree tree;
   private final String stamp;
+  private final PageRoom room;
+  private long heldBytes;
   private Page page = new Page(List.of(), 0);
   private long firstPlace;
   private String nameBefore = "";
 
-  OpenFolder(Tree tree, Node folder) throws IOException {
+  OpenFolder(Tree tree, Node folder, PageRoom room) throws IOException {
+    this.room = room;
     this.tree = tree;
     this.folder = folder;
     stamp = tree.stampOf(folder.path());
@@ -53,11 +58,27 @@ final class OpenFolder {
     long place = firstPlace;
     firstPlace = Long.MAX_VALUE;
     long asked = System.nanoTime();
-    page = new Page(tree.list(folder.path(), nameBefore), asked);
+    close();
+    long bytesOfAnEntry = Inodes.bytesOf(folder) + BYTES_OF_A_USUAL_NAME;
+    int entries = room.take(bytesOfAnEntry);
+    heldBytes = entries * bytesOfAnEntry;
+    page = new Page(tree.list(folder.path(), nameBefore, entries), asked);
+    holdOnly(page.entries.stream().mapToLong(Inodes::bytesOf).sum());
     // Pages are asked for by path, so this one may be another folder's.
     if (!tree.stampOf(folder.path()).equals(stamp)) {
       throw new Stale();
     }
     firstPlace = place;
+  }
+
+  /** Drops the page. */
+  synchronized void close() {
+    page = new Page(List.of(), 0);
+    holdOnly(0);
+  }
+
+  private void holdOnly(long bytes) {
+    room.giveBack(heldBytes - bytes);
+    heldBytes = bytes;
   }
 }

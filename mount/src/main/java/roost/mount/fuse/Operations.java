@@ -50,6 +50,7 @@ final class Operations {
   private static final double VALID_SECONDS = 1;
 
   private static final long INODE_BYTES = 128 << 20;
+  private static final long PAGE_BYTES = 64 << 20;
   private static final String[] DOTS = {".", ".."};
 
   /** libfuse has ten threads or so, and the kernel asks for 1 MiB at most by default. */
@@ -64,6 +65,7 @@ final class Operations {
   private final Inodes inodes = new Inodes(INODE_BYTES);
   private final Map<Long, OpenFile> files = new ConcurrentHashMap<>();
   private final Map<Long, OpenFolder> folders = new ConcurrentHashMap<>();
+  private final PageRoom pageRoom = new PageRoom(PAGE_BYTES);
   private final CachedPages pages = new CachedPages(System::nanoTime, Thread::startVirtualThread);
   private final AtomicLong handles = new AtomicLong();
 
@@ -175,7 +177,7 @@ final class Operations {
 
   private void openFolder(long request, long inode, long fileInfo) throws IOException {
     long handle = handles.incrementAndGet();
-    folders.put(handle, new OpenFolder(tree, nodeOf(inode)));
+    folders.put(handle, new OpenFolder(tree, nodeOf(inode), pageRoom));
     replyOpen(request, fileInfo, handle);
   }
 
@@ -188,7 +190,10 @@ final class Operations {
   }
 
   private void release(long handle) {
-    folders.remove(handle);
+    OpenFolder folder = folders.remove(handle);
+    if (folder != null) {
+      folder.close();
+    }
     OpenFile file = files.remove(handle);
     if (file != null) {
       pages.closed(file.inode, file.content);

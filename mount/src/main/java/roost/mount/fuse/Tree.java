@@ -40,7 +40,7 @@ public interface Tree {
   Node find(String path) throws IOException;
 
   /** A folder's next few entries in name order, after the one with this name. None ends it. */
-  List<Node> list(String folder, String afterName) throws IOException;
+  List<Node> list(String folder, String afterName, int most) throws IOException;
 
   /** Changes when the folder is moved, or another takes its path. */
   default String stampOf(String folder) throws IOException {
