@@ -64,10 +64,16 @@ final class Line implements Asker {
     }
   }
 
-  private synchronized void requireWaiting(String key) throws RoostException {
+  /** Enough for work that changes nothing. Drops what is left of the request's body. */
+  synchronized void requireConnected() throws RoostException {
     if (hasHungUp()) {
       throw new RoostException(ErrorCode.FENCED, "The client closed its connection");
     }
+    warnOfLostRequests();
+  }
+
+  private synchronized void requireWaiting(String key) throws RoostException {
+    requireConnected();
     if (repeated.getAsBoolean()) {
       throw new RoostException(ErrorCode.FENCED, "The client has sent this request again");
     }
@@ -76,7 +82,6 @@ final class Line implements Asker {
           ErrorCode.FENCED,
           "A later request from the same machine has changed this key. Sign this one anew");
     }
-    warnOfLostRequests();
   }
 
   /** A client that sends ahead learns from the closed connection to send those requests again. */

@@ -2,9 +2,6 @@ package roost.s3;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import roost.client.LaterMd5;
@@ -16,13 +13,9 @@ import roost.wire.proto.StatReply;
 /** Finds the MD5 of a file whose writer made none, and reads each such file once. Thread-safe. */
 final class Md5s {
   private static final Logger LOGGER = LoggerFactory.getLogger(Md5s.class);
-  private static final int MOST_REMEMBERED = 100_000;
 
   private final Callers callers;
-  private final Semaphore reading = new Semaphore(8, true);
-
-  /** By ETag, for files that the endpoint's credential may not change. Oldest first. */
-  private final SequencedMap<String, ByteString> remembered = new LinkedHashMap<>();
+  private final Md5Readings readings = new Md5Readings();
 
   Md5s(Callers callers) {
     this.callers = callers;
@@ -31,13 +24,7 @@ final class Md5s {
   /** Empty if it would take reading the file. */
   ByteString known(Entry file) {
     ByteString stored = Checksums.knownMd5(file.getData());
-    if (!stored.isEmpty()) {
-      return stored;
-    }
-    String etag = Stored.etag(file);
-    synchronized (remembered) {
-      return remembered.getOrDefault(etag, stored);
-    }
+    return stored.isEmpty() ? readings.known(Stored.etag(file)) : stored;
   }
 
   ByteString of(Entry file, Call call) throws IOException {
@@ -47,24 +34,14 @@ final class Md5s {
       if (!Stored.etag(found.getEntry()).equals(Stored.etag(file))) {
         throw new Refusal(Refusal.Code.ServiceUnavailable, file.getPath() + " changed. Try again");
       }
-      reading.acquireUninterruptibly();
-      try {
-        md5 = LaterMd5.read(call.client(), found.getEntry(), found.getLocationsList());
-      } finally {
-        reading.release();
-      }
-      keep(file, md5);
+      return readings.of(Stored.etag(file), call.line()::requireConnected, () -> read(found, call));
     }
     return md5;
   }
 
-  private void keep(Entry file, ByteString md5) {
-    synchronized (remembered) {
-      remembered.put(Stored.etag(file), md5);
-      if (remembered.size() > MOST_REMEMBERED) {
-        remembered.pollFirstEntry();
-      }
-    }
+  private ByteString read(StatReply found, Call call) throws IOException {
+    Entry file = found.getEntry();
+    ByteString md5 = LaterMd5.read(call.client(), file, found.getLocationsList());
     Threads.start(
         () -> {
           try {
@@ -73,5 +50,6 @@ final class Md5s {
             LOGGER.debug("The MD5 of {} was not stored: {}", file.getPath(), e.getMessage());
           }
         });
+    return md5;
   }
 }
