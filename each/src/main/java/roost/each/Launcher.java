@@ -56,6 +56,7 @@ final class Launcher implements AutoCloseable {
 
   private final TaskContext context;
   private final Path pipe;
+  private final boolean diskCountsPages;
   private final ProcessFamily processes;
   private final Orphans orphans;
   private final OutputStream orders;
@@ -73,6 +74,7 @@ final class Launcher implements AutoCloseable {
     this.context = context;
     Path folder = context.workFolder().toAbsolutePath();
     pipe = folder.resolve("launcher" + LAUNCHERS.incrementAndGet() + ".pipe");
+    diskCountsPages = DiskWatch.countsPagesIn(folder);
     ProcessBuilder builder =
         Supervisors.prepare(SCRIPT, List.of("roost", "" + pipe, "" + programs), folder);
     builder.environment().remove(MountedInputs.VARIABLE);
@@ -127,11 +129,16 @@ final class Launcher implements AutoCloseable {
     return new Exit(status, cutShort, full, output.tail());
   }
 
-  /** What has been written and is not in the folder. Stdout was written to a pipe as well. */
+  /** What has been written and is not in the folder. */
   private long passingBytes(Path folder, String stdout) {
-    return DiskWatch.writtenBy(processes.leader().toHandle(), Math::max).orElse(0)
-        - Trees.bytesUnder(folder)
-        - (stdout.isEmpty() ? 0 : new File(stdout).length());
+    ProcessHandle leader = processes.leader().toHandle();
+    // Calls count pipes as well, and so stdout twice.
+    long written =
+        diskCountsPages
+            ? DiskWatch.writtenBy(leader, DiskWatch.PAGES).orElse(0)
+            : DiskWatch.writtenBy(leader, Math::max).orElse(0)
+                - (stdout.isEmpty() ? 0 : new File(stdout).length());
+    return written - Trees.bytesUnder(folder);
   }
 
   private int await(

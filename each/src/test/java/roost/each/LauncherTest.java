@@ -2,6 +2,7 @@ package roost.each;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.File;
 import java.io.IOException;
@@ -205,6 +206,16 @@ class LauncherTest {
       assertThat(run(launcher, disk, 60, "head -c 1M /dev/zero >a; rm a").diskWasFull()).isFalse();
       assertThat(run(launcher, disk, 60, "head -c 11M /dev/zero >a").diskWasFull()).isFalse();
     }
+  }
+
+  @Test
+  void whatPassesThroughAPipeFillsNoDisk() throws IOException {
+    assumeThat(Files.getFileStore(folder).type()).isIn("ext4", "xfs");
+    Supplier<Gauge> disk = () -> new Gauge(64 << 20, 10 << 20);
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      assertThat(run(launcher, disk, 60, "head -c 50M /dev/zero | wc -c").diskWasFull()).isFalse();
+    }
+    assertThat(DiskWatch.countsPagesIn(Path.of("/dev/shm"))).isFalse();
   }
 
   @Test

@@ -13,6 +13,11 @@ import java.util.function.Supplier;
  * SpaceLedger}'s measure. One thread uses it. See journal/whole-runs.md.
  */
 public final class DiskWatch {
+  /** For {@link #writtenBy}. It leaves out pipes and sockets. */
+  public static final LongBinaryOperator PAGES = (calls, pages) -> pages;
+
+  private static final int PROBE_BYTES = 16 << 10;
+
   /** The fastest that a disk is taken to fill: 10 GB/s, as for the ledger's margin. */
   private static final long BYTES_PER_NANO = 10;
 
@@ -69,8 +74,29 @@ public final class DiskWatch {
    * @param combine gets two counts that overlap: of calls to write, and of pages for a disk
    */
   public static OptionalLong writtenBy(ProcessHandle process, LongBinaryOperator combine) {
+    return written(Path.of("/proc/" + process.pid() + "/io"), combine);
+  }
+
+  /** Whether what is written in this folder counts as pages for a disk. On tmpfs it doesn't. */
+  public static boolean countsPagesIn(Path folder) {
+    Path counts = Path.of("/proc/thread-self/io");
     try {
-      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/io")).stream()
+      Path probe = Files.createTempFile(folder, "pages", "");
+      try {
+        OptionalLong before = written(counts, PAGES);
+        Files.write(probe, new byte[PROBE_BYTES]);
+        return written(counts, PAGES).orElse(0) - before.orElse(Long.MAX_VALUE) >= PROBE_BYTES;
+      } finally {
+        Files.delete(probe);
+      }
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static OptionalLong written(Path counts, LongBinaryOperator combine) {
+    try {
+      return Files.readAllLines(counts).stream()
           .filter(line -> line.startsWith("wchar:") || line.startsWith("write_bytes:"))
           .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
           .reduce(combine);
