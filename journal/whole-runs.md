@@ -42,4 +42,4 @@ One small program that makes the namespaces and all mounts, in place of `unshare
 ## A program that has changed
 
 `--resume` didn't notice a new version of an installed program. A run's record now covers the bytes of every program on `PATH` that a word of the command, or of a shipped script, names.
-It also covers [paths that are joined from variables](bugs/resume-misses-joined-paths.md). The first word alone would mostly be `bash`. Libraries are still not noticed: only a trace of the run would show them. `EachTest.aResumeRunsAllAgainWithANewVersionOfAProgram` shows it.
+It also covers [paths that are joined from variables](bugs/resume-misses-joined-paths.md), and has since been [redesigned](versions-of-programs.md). The first word alone would mostly be `bash`. Libraries are still not noticed: only a trace of the run would show them. `EachTest.aResumeRunsAllAgainWithANewVersionOfAProgram` shows it.

@@ -6,8 +6,6 @@ import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -15,13 +13,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
+import java.util.TreeSet;
+import java.util.UUID;
 import roost.api.Split;
 import roost.api.TaskContext;
 import roost.runner.attempt.Attempt;
@@ -55,29 +51,23 @@ final class RunRecords {
     new TreeMap<>(job.getEnvironmentMap())
         .entrySet()
         .forEach(each -> text.append(each).append('\0'));
-    Map<String, Path> files = new TreeMap<>();
-    for (String name : context.referenceNames()) {
-      files.put(name, context.reference(name));
+    List<Path> shipped = new ArrayList<>();
+    for (String name : new TreeSet<>(context.referenceNames())) {
+      shipped.add(context.reference(name));
+      text.append(Fingerprints.ofWhole(name, context.reference(name), context::progress));
     }
     List<String> texts = new ArrayList<>(job.getCommandList());
     texts.addAll(job.getEnvironmentMap().values());
     texts.add(job.getEnvironmentOrDefault("PATH", System.getenv().getOrDefault("PATH", "")));
-    InstalledPrograms.namedIn(texts, files.values())
-        .forEach(program -> files.put(program.toString(), program));
-    for (Map.Entry<String, Path> file : files.entrySet()) {
-      // Two checksums with different polynomials, since both run in hardware.
-      try (var first = new CheckedInputStream(Files.newInputStream(file.getValue()), new CRC32());
-          var second = new CheckedInputStream(first, new CRC32C())) {
-        long size = second.transferTo(OutputStream.nullOutputStream());
-        text.append(
-            List.of(
-                file.getKey(),
-                size,
-                first.getChecksum().getValue(),
-                second.getChecksum().getValue()));
-      }
-      context.progress();
+    Optional<String> versions =
+        ProgramVersions.of(texts, shipped, ProgramVersions.PATIENCE, context::progress);
+    if (versions.isEmpty()) {
+      context.log(
+          "roost: a path that the command or its scripts name can't be read on this worker."
+              + " The runs go on, but --resume keeps none of them.");
     }
+    // No other job's records then match these.
+    text.append(versions.orElseGet(() -> UUID.randomUUID().toString()));
     return new Setting(hash(text.toString()));
   }
 
