@@ -20,8 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import roost.stream.ProcessFamily;
 import roost.stream.Supervisors;
@@ -31,18 +29,18 @@ import roost.throttle.Libc;
  * Learns how a run's processes end once their parents are gone, which no script can. Linux makes
  * them children of this process. Thread-safe.
  *
- * <p>Scripts kill their own helpers, and a status doesn't tell who sent a signal. So a signal
- * counts only if the orphan was seen before it came, and a request to stop only if the program had
- * ended by then. One that handles such a request may end long after it, so a {@link SignalWatch}
- * tells whether any came from outside the run.
+ * <p>A crash always counts. But scripts kill their own helpers, and a status doesn't tell who sent
+ * a signal. So any other signal counts only if the orphan was seen before it came, and a request to
+ * stop only if a stranger sent it or the program had ended by then. {@link StopRequests} knows the
+ * senders.
  */
 final class Orphans {
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int WNOHANG = 1;
   private static final int SIGPIPE = 13;
 
-  /** HUP, INT and TERM. */
-  private static final Set<Integer> REQUESTS_TO_STOP = Set.of(1, 2, 15);
+  /** ILL, TRAP, ABRT, BUS, FPE, SEGV, XCPU, XFSZ and SYS, which no script sends. */
+  private static final Set<Integer> CRASHES = Set.of(4, 5, 6, 7, 8, 11, 24, 25, 31);
 
   /** A process that handles its script's signal shows no trace of it while it tidies up. */
   private static final long TIDYING_NANOS = Duration.ofSeconds(3).toNanos();
@@ -90,7 +88,11 @@ final class Orphans {
     }
 
     boolean handlesARequestToStop() {
-      return REQUESTS_TO_STOP.stream().anyMatch(signal -> (handled >>> (signal - 1) & 1) != 0);
+      return hasARequestToStop(handled);
+    }
+
+    static boolean hasARequestToStop(long signals) {
+      return StopRequests.SIGNALS.stream().anyMatch(signal -> (signals >>> (signal - 1) & 1) != 0);
     }
 
     /** No watch sees a signal that is taken without a handler. */
@@ -107,13 +109,13 @@ final class Orphans {
   private final ProcessFamily family;
   private final Map<Long, Sighting> seen = new HashMap<>();
   private final Map<Long, Sighting> seenAfterProgram = new HashMap<>();
-  private final Map<Long, SignalWatch> watches = new HashMap<>();
-  private final Set<Integer> fromOutside = ConcurrentHashMap.newKeySet();
+  private final StopRequests requests;
   private @Nullable Killed killed;
 
   /** Make it before the family can have any. */
   Orphans(ProcessFamily family) {
     this.family = family;
+    requests = new StopRequests(family);
     try {
       int _ = (int) PRCTL.invokeExact(PR_SET_CHILD_SUBREAPER, 1L);
     } catch (Throwable e) {
@@ -125,57 +127,57 @@ final class Orphans {
   synchronized boolean look() {
     Map<Long, String> programs = family.adopted();
     programs.keySet().forEach(pid -> seen.computeIfAbsent(pid, Sighting::of));
-    if (!programs.isEmpty() && !family.leaderRunsAJob()) {
-      programs.keySet().forEach(pid -> seenAfterProgram.computeIfAbsent(pid, Sighting::of));
-      watchLeftovers();
+    if (!programs.isEmpty()) {
+      if (family.leaderRunsAJob()) {
+        family.orphansAndTheirs().forEach(requests::watch);
+      } else {
+        programs.keySet().forEach(pid -> seenAfterProgram.computeIfAbsent(pid, Sighting::of));
+        family.leftovers().keySet().forEach(process -> watchLeftover(process.pid()));
+      }
     }
     programs.forEach(
         (pid, program) -> {
-          SignalWatch watch = watches.get(pid);
-          if (watch == null || watch.hasEnded()) {
+          if (!requests.isWatching(pid)) {
             collect(pid).ifPresent(status -> noteEnd(pid, program, status));
           }
         });
+    requests.forgetCollected();
     return !programs.isEmpty();
   }
 
-  /** Also those that have a parent, since a shell exits with the status of its child. */
-  private void watchLeftovers() {
-    for (ProcessHandle process : family.leftovers().keySet()) {
-      watches.computeIfAbsent(process.pid(), this::watch);
+  private void watchLeftover(long pid) {
+    // The script's last request may be under way: first pending, and then held for the watch.
+    if (!Sighting.hasARequestToStop(Sighting.of(pid).pending)
+        && !ProcessFamily.waitsForItsTracer(pid)) {
+      Sighting orphan = seenAfterProgram.get(pid);
+      // One that has no handler is cut short, whoever else sends the signal.
+      requests.allowOnly(
+          pid,
+          orphan == null || orphan.handlesARequestToStop() ? family::has : sender -> sender == pid);
     }
+    requests.watch(pid);
   }
 
-  private SignalWatch watch(long pid) {
-    Sighting orphan = seenAfterProgram.get(pid);
-    // One that has no handler is cut short, whoever else sends the signal.
-    LongPredicate isOwn =
-        orphan == null || orphan.handlesARequestToStop() ? family::has : sender -> sender == pid;
-    return new SignalWatch(pid, isOwn, fromOutside::add);
+  private void noteEnd(long pid, String program, int status) {
+    if (killed == null && counts(pid, Supervisors.signalOf(status))) {
+      killed = new Killed(program, status);
+    }
+    seen.remove(pid);
+    seenAfterProgram.remove(pid);
   }
 
   /** SIGPIPE only says that its reader had enough. */
-  private void noteEnd(long pid, String program, int status) {
-    int signal = Supervisors.signalOf(status);
-    Sighting first =
-        (REQUESTS_TO_STOP.contains(signal) ? seenAfterProgram : seen)
-            .getOrDefault(pid, Sighting.DISMISSED);
-    seen.remove(pid);
-    seenAfterProgram.remove(pid);
-    SignalWatch watch = watches.remove(pid);
-    boolean ownDoing =
-        REQUESTS_TO_STOP.contains(signal)
-            && watch != null
-            && watch.sawItsEnd()
-            && !first.mayWaitFor(signal)
-            && !fromOutside.contains(signal);
-    if (killed == null
-        && signal != 0
-        && signal != SIGPIPE
-        && !ownDoing
-        && !first.mayHaveHad(signal)) {
-      killed = new Killed(program, status);
+  private boolean counts(long pid, int signal) {
+    if (CRASHES.contains(signal) || requests.aStrangerSent(signal)) {
+      return true;
     }
+    Sighting first =
+        (StopRequests.SIGNALS.contains(signal) ? seenAfterProgram : seen)
+            .getOrDefault(pid, Sighting.DISMISSED);
+    return signal != 0
+        && signal != SIGPIPE
+        && !first.mayHaveHad(signal)
+        && (first.mayWaitFor(signal) || !requests.wasOwnDoing(pid, signal));
   }
 
   /** Kills a process without counting that. */
@@ -188,8 +190,7 @@ final class Orphans {
   synchronized Optional<Killed> takeKilled() {
     Optional<Killed> first = Optional.ofNullable(killed);
     killed = null;
-    watches.values().removeIf(SignalWatch::hasEnded);
-    fromOutside.clear();
+    requests.beginNextRun();
     seen.clear();
     seenAfterProgram.clear();
     return first;

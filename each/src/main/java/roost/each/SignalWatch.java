@@ -9,13 +9,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.util.function.IntConsumer;
-import java.util.function.LongPredicate;
 import roost.throttle.Libc;
 
 /**
- * Learns which signals a process gets from outside its run, by tracing its main thread until it
- * ends. Each signal is passed on unchanged. It leaves the process to be collected. Thread-safe.
+ * Learns who sends signals to a process, by tracing its main thread until it ends. Each signal is
+ * passed on unchanged. It leaves the process to be collected. Thread-safe.
  */
 final class SignalWatch {
   private static final int PTRACE_CONT = 7;
@@ -45,16 +43,23 @@ final class SignalWatch {
   private static final MethodHandle WAITID =
       Libc.function("waitid", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
 
+  interface Listener {
+    /**
+     * Is called before the process gets the signal.
+     *
+     * @param sender as the process would see it, or -1 if that was no process
+     */
+    void heard(int signal, long sender);
+  }
+
   private final int pid;
-  private final LongPredicate isOfTheRun;
+  private final Listener listener;
   private final Thread tracer;
-  private final IntConsumer fromOutside;
   private volatile boolean sawItsEnd;
 
-  SignalWatch(long pid, LongPredicate isOfTheRun, IntConsumer fromOutside) {
-    this.fromOutside = fromOutside;
+  SignalWatch(long pid, Listener listener) {
     this.pid = (int) pid;
-    this.isOfTheRun = isOfTheRun;
+    this.listener = listener;
     tracer = Thread.ofPlatform().daemon().name("signal-watch").start(this::trace);
   }
 
@@ -86,10 +91,10 @@ final class SignalWatch {
           var _ = ptrace(signal == SIGTRAP ? PTRACE_CONT : PTRACE_LISTEN, 0);
           continue;
         }
-        if (!ptrace(PTRACE_GETSIGINFO, info.address())
-            || !isOfTheRun.test(info.get(JAVA_INT, SENDER_AT))) {
-          fromOutside.accept(signal);
-        }
+        // The kernel's own signals have positive codes.
+        boolean sent =
+            ptrace(PTRACE_GETSIGINFO, info.address()) && info.get(JAVA_INT, CODE_AT) <= 0;
+        listener.heard(signal, sent ? info.get(JAVA_INT, SENDER_AT) : -1);
         var _ = ptrace(PTRACE_CONT, signal);
       }
     }

@@ -131,6 +131,42 @@ class LauncherTest {
         .isEqualTo(143);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "%s; exit $?"})
+  void orAnOrphanThatIsStoppedFromOutsideWhileTheScriptGoesOn(String orphan) throws Exception {
+    String script =
+        "mkfifo fifo; ( (%s) & echo $! >orphan); while kill -0 $(cat orphan); do sleep 0.01; done"
+            .formatted(orphan.formatted("sh -c 'echo $$ >pid; exec cat <>fifo'"));
+    assertThat(stopFromOutside(script)).isEqualTo(143);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill $(cat pid)", "sh -c 'kill $(cat pid)'"})
+  void aScriptMayEndAnOrphanThatIsWatchedAsItExits(String kill) throws IOException {
+    String script =
+        """
+        rm -f pid; (sh -c 'echo $$ >pid; exec cat <>fifo' &)
+        until grep -qs 'TracerPid:.[1-9]' /proc/$(cat pid)/status; do sleep 0.01; done
+        """;
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      assertThat(run(launcher, "", "mkfifo fifo").status()).isZero();
+      for (int i = 0; i < 10; i++) {
+        Launcher.Exit exit = run(launcher, "", script + kill);
+        assertThat(exit.status()).as(exit.output()).isZero();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "while kill -0 $program; do sleep 0.01; done; sleep 0.3;"})
+  void anOrphansCrashCountsThoughItHasAHandlerOrWasNotSeen(String delay) throws IOException {
+    String crash = "bash -c 'trap \"trap - SEGV; kill -SEGV $$\" SEGV; %s kill -SEGV $$'";
+    String script = "ulimit -c 0; export program=$$; (%s &)".formatted(crash);
+    try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
+      assertThat(run(launcher, "", script.formatted(delay)).status()).isEqualTo(139);
+    }
+  }
+
   private int stopFromOutside(String script) throws Exception {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       FutureTask<Launcher.Exit> running = new FutureTask<>(() -> run(launcher, "", script));

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -104,6 +105,26 @@ public final class ProcessFamily {
     return programs;
   }
 
+  /** The living ones among the {@link #adopted} and their descendants. */
+  public synchronized List<Long> orphansAndTheirs() {
+    Map<String, Status> members = members();
+    members.remove(Long.toString(leader.pid()));
+    Set<String> reached = new HashSet<>(Set.of(Long.toString(ProcessHandle.current().pid())));
+    List<Long> found = new ArrayList<>();
+    for (int before = -1; before != found.size(); ) {
+      before = found.size();
+      members.forEach(
+          (pid, status) -> {
+            if (!status.hasEnded()
+                && reached.contains(status.field(PARENT_FIELD))
+                && reached.add(pid)) {
+              found.add(Long.parseLong(pid));
+            }
+          });
+    }
+    return found;
+  }
+
   /** Whether the leader has a child with a process group of its own. */
   public synchronized boolean leaderRunsAJob() {
     String own = Long.toString(leader.pid());
@@ -117,6 +138,10 @@ public final class ProcessFamily {
   public static boolean isExiting(long pid) {
     String flags = Status.of(Long.toString(pid)).field(FLAGS_FIELD);
     return flags.isEmpty() || (Long.parseLong(flags) & PF_EXITING) != 0;
+  }
+
+  public static boolean waitsForItsTracer(long pid) {
+    return Status.of(Long.toString(pid)).state().equals("t");
   }
 
   /** A killed heartbeat loop leaves its {@code sleep}, which may hold pipes but never writes. */
