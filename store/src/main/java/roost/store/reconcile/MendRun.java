@@ -145,11 +145,14 @@ final class MendRun {
     if (state.isAwaited(mend.block())) {
       return Optional.of(() -> {});
     }
+    long bytes = Range.bytes(mend.ranges());
     if (state.isCovered()) {
-      return slots.tryBorrow(WAIT_FOR_A_SLOT) ? Optional.of(slots::giveBack) : Optional.empty();
+      return slots.tryBorrow(bytes, WAIT_FOR_A_SLOT)
+          ? Optional.of(() -> slots.giveBack(bytes))
+          : Optional.empty();
     }
-    return slots.tryAcquire(Frames.group(mend.block()), state::isUrgent, WAIT_FOR_A_SLOT)
-        ? Optional.of(slots::release)
+    return slots.tryAcquire(Frames.group(mend.block()), state::isUrgent, bytes, WAIT_FOR_A_SLOT)
+        ? Optional.of(() -> slots.release(bytes))
         : Optional.empty();
   }
 

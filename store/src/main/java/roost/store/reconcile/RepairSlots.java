@@ -18,9 +18,15 @@ import java.util.function.BooleanSupplier;
 final class RepairSlots {
   static final int SLOTS = 4;
 
-  private record Waiter(int rank, BooleanSupplier urgent, CountDownLatch admitted) {
-    Waiter(int rank, BooleanSupplier urgent) {
-      this(rank, urgent, new CountDownLatch(1));
+  /** A small block's repair mostly waits for its source to get to it, so several share a slot. */
+  static final int SMALL_PER_SLOT = 4;
+
+  private static final int SMALL_BYTES = 1 << 20;
+  private static final int ALL = SLOTS * SMALL_PER_SLOT;
+
+  private record Waiter(int rank, BooleanSupplier urgent, int share, CountDownLatch admitted) {
+    Waiter(int rank, BooleanSupplier urgent, long bytes) {
+      this(rank, urgent, shareOf(bytes), new CountDownLatch(1));
     }
   }
 
@@ -30,17 +36,19 @@ final class RepairSlots {
 
   private final SequencedSet<Waiter> waiting = new LinkedHashSet<>();
   private final SequencedSet<Waiter> borrowers = new LinkedHashSet<>();
-  private int free = SLOTS;
+
+  // In small blocks.
+  private int free = ALL;
   private int refills;
 
   /** Urgency is asked afresh whenever a slot comes free. */
-  boolean tryAcquire(int rank, BooleanSupplier urgent, Duration patience)
+  boolean tryAcquire(int rank, BooleanSupplier urgent, long bytes, Duration patience)
       throws InterruptedException {
-    return await(waiting, new Waiter(rank, urgent), patience, this::release);
+    return await(waiting, new Waiter(rank, urgent, bytes), patience, () -> release(bytes));
   }
 
-  synchronized void release() {
-    free++;
+  synchronized void release(long bytes) {
+    free += shareOf(bytes);
     handOut();
   }
 
@@ -48,17 +56,21 @@ final class RepairSlots {
    * For a block that has three copies already. Beside jobs it takes half a minute, so it only
    * borrows a slot that nobody wants, and keeps no other block from that.
    */
-  boolean tryBorrow(Duration patience) throws InterruptedException {
-    return await(borrowers, new Waiter(0, () -> false), patience, this::giveBack);
+  boolean tryBorrow(long bytes, Duration patience) throws InterruptedException {
+    return await(borrowers, new Waiter(0, () -> false, bytes), patience, () -> giveBack(bytes));
   }
 
-  synchronized void giveBack() {
-    refills--;
+  synchronized void giveBack(long bytes) {
+    refills -= shareOf(bytes);
     handOut();
   }
 
   synchronized boolean isIdle() {
-    return free == SLOTS && refills == 0;
+    return free == ALL && refills == 0;
+  }
+
+  private static int shareOf(long bytes) {
+    return bytes <= SMALL_BYTES ? 1 : SMALL_PER_SLOT;
   }
 
   private boolean await(SequencedSet<Waiter> line, Waiter self, Duration patience, Runnable undo)
@@ -81,19 +93,27 @@ final class RepairSlots {
 
   /** False if it has been given a slot meanwhile. */
   private synchronized boolean leave(SequencedSet<Waiter> line, Waiter waiter) {
-    return line.remove(waiter);
+    boolean waited = line.remove(waiter);
+    // Smaller ones may have stood behind it.
+    handOut();
+    return waited;
   }
 
+  /** Nobody overtakes the first in line, or small blocks could keep a large one out for good. */
   private void handOut() {
     while (free > 0 && !waiting.isEmpty()) {
       Waiter first = Collections.min(waiting, PRIORITY);
+      if (first.share() > free) {
+        return;
+      }
       waiting.remove(first);
-      free--;
+      free -= first.share();
       first.admitted().countDown();
     }
-    while (refills < free && !borrowers.isEmpty()) {
-      refills++;
-      borrowers.removeFirst().admitted().countDown();
+    while (!borrowers.isEmpty() && refills + borrowers.getFirst().share() <= free) {
+      Waiter first = borrowers.removeFirst();
+      refills += first.share();
+      first.admitted().countDown();
     }
   }
 }

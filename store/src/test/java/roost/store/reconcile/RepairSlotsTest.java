@@ -11,6 +11,9 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RepairSlotsTest {
+  private static final long LARGE = 256 << 20;
+  private static final long SMALL = 90_000;
+
   private final RepairSlots slots = new RepairSlots();
   private final BlockingQueue<Integer> admitted = new LinkedBlockingQueue<>();
   private final AtomicInteger looks = new AtomicInteger();
@@ -18,14 +21,14 @@ class RepairSlotsTest {
   @Test
   void anUrgentGroupGoesAheadOfThoseThatWaitedLonger() throws InterruptedException {
     for (int i = 0; i < RepairSlots.SLOTS; i++) {
-      assertThat(slots.tryAcquire(100 + i, () -> false, Duration.ZERO)).isTrue();
+      assertThat(slots.tryAcquire(100 + i, () -> false, LARGE, Duration.ZERO)).isTrue();
     }
-    assertThat(slots.tryAcquire(4, () -> true, Duration.ofMillis(1))).isFalse();
+    assertThat(slots.tryAcquire(4, () -> true, LARGE, Duration.ofMillis(1))).isFalse();
     queue(2, false);
     queue(1, false);
     queue(3, true);
     for (int expected : List.of(3, 1, 2)) {
-      slots.release();
+      slots.release(LARGE);
       assertThat(admitted.take()).isEqualTo(expected);
     }
   }
@@ -34,17 +37,17 @@ class RepairSlotsTest {
   @Test
   void aWaiterThatGivesUpCostsTheOthersNothing() throws InterruptedException {
     for (int i = 0; i < RepairSlots.SLOTS; i++) {
-      assertThat(slots.tryAcquire(100 + i, () -> false, Duration.ZERO)).isTrue();
+      assertThat(slots.tryAcquire(100 + i, () -> false, LARGE, Duration.ZERO)).isTrue();
     }
     for (int group = 1; group <= 20; group++) {
       queue(group, false);
     }
 
-    assertThat(slots.tryAcquire(21, () -> false, Duration.ofMillis(1))).isFalse();
+    assertThat(slots.tryAcquire(21, () -> false, LARGE, Duration.ofMillis(1))).isFalse();
     assertThat(looks).hasValue(0);
 
     for (int group = 1; group <= 20; group++) {
-      slots.release();
+      slots.release(LARGE);
       assertThat(admitted.take()).isEqualTo(group);
     }
   }
@@ -52,15 +55,31 @@ class RepairSlotsTest {
   @Test
   void aBlockThatLacksACopyWaitsForNoRefill() throws InterruptedException {
     for (int i = 0; i < RepairSlots.SLOTS; i++) {
-      assertThat(slots.tryBorrow(Duration.ZERO)).isTrue();
+      assertThat(slots.tryBorrow(LARGE, Duration.ZERO)).isTrue();
     }
-    assertThat(slots.tryBorrow(Duration.ZERO)).isFalse();
+    assertThat(slots.tryBorrow(LARGE, Duration.ZERO)).isFalse();
 
-    assertThat(slots.tryAcquire(1, () -> false, Duration.ZERO)).isTrue();
-    slots.giveBack();
-    assertThat(slots.tryBorrow(Duration.ZERO)).isFalse();
-    slots.release();
-    assertThat(slots.tryBorrow(Duration.ZERO)).isTrue();
+    assertThat(slots.tryAcquire(1, () -> false, LARGE, Duration.ZERO)).isTrue();
+    slots.giveBack(LARGE);
+    assertThat(slots.tryBorrow(LARGE, Duration.ZERO)).isFalse();
+    slots.release(LARGE);
+    assertThat(slots.tryBorrow(LARGE, Duration.ZERO)).isTrue();
+  }
+
+  @Test
+  void smallBlocksShareASlotAndOvertakeNoLargeOne() throws InterruptedException {
+    for (int i = 0; i < RepairSlots.SLOTS * RepairSlots.SMALL_PER_SLOT; i++) {
+      assertThat(slots.tryAcquire(100 + i, () -> false, SMALL, Duration.ZERO)).isTrue();
+    }
+    queue(1, false);
+
+    for (int i = 0; i < RepairSlots.SMALL_PER_SLOT; i++) {
+      assertThat(slots.tryAcquire(2, () -> false, SMALL, Duration.ZERO)).isFalse();
+      assertThat(slots.tryBorrow(SMALL, Duration.ZERO)).isFalse();
+      slots.release(SMALL);
+    }
+
+    assertThat(admitted.take()).isEqualTo(1);
   }
 
   private void queue(int group, boolean urgent) throws InterruptedException {
@@ -73,7 +92,7 @@ class RepairSlotsTest {
         Thread.startVirtualThread(
             () -> {
               try {
-                if (slots.tryAcquire(group, urgency, Duration.ofHours(1))) {
+                if (slots.tryAcquire(group, urgency, LARGE, Duration.ofHours(1))) {
                   admitted.add(group);
                 }
               } catch (InterruptedException e) {
