@@ -60,6 +60,18 @@ If homes on two machines wait only for the same few sources, their bytes count f
 **My first version spared a sound home** in the fault `full-uplinks`. It lacked one source, whose stream stood still for 3 s, and that was projected to 24.
 Only a home that lacks many sources is now projected, and only a source that most homes lack, or that is known to be slow, counts in full. A few stalled streams get eight times the usual patience.
 
+## Simulated
+
+Homes pull for 165 s or more, over links that differ up to twofold. At 30 s one worker dies, or its link falls to a fiftieth (`LongReducesTest`). One run each.
+
+| Workers | Dead | Congested |
+|---|---|---|
+| 12 | 565 s | 498 s |
+| 600 | 578 s | 584 s |
+| 2,010, with a quarter of the groups, so that it fits in memory | 1,198 s | Did not finish in the time that I had |
+
+On real processes, `roost status` named a worker with 50 rivals on its core, and not one with 20.
+
 ## Left
 
 - Pulls are judged only once the maps are done. A congested link costs a long first night as much as a death at that moment.

@@ -11,7 +11,7 @@ Fragments took slots from the dead worker's pieces, and made other machines fit 
 
 **Tests.** `PiecesAwayTest.aPieceThatWaitsItsTurnAtTheCoresIsNotDivided` and `slotsAreIdleOnlyIfTheirCoresAre`. The night was not run again.
 
-**Cost.** One dear piece among usual ones is divided later. The simulated night with a crowded region takes 330 s for 328 on 12 workers.
+**Cost.** One dear piece among usual ones is divided later. The simulated night with a crowded region takes 330 s for 328 on 12 workers. On 600 it was not measured again.
 
 ## What remains of the tail
 

@@ -131,7 +131,10 @@ final class FakeShuffle {
    * Fetches what it lacks, and says what is whole. It complains only if {@code patient} is false.
    */
   void collect(boolean patient) {
-    if (wanted == null || partitions.isEmpty() || (world.keys != null && !hasSizesToTell())) {
+    if (wanted == null
+        || partitions.isEmpty()
+        || hasMoreToPull()
+        || (world.keys != null && !hasSizesToTell())) {
       return;
     }
     for (int map = 0; map < wanted.getSourcesCount(); map++) {
@@ -145,14 +148,14 @@ final class FakeShuffle {
         }
       }
     }
-    boolean filled = world.time.now() >= filledAt && !hasMoreToPull();
     PartitionsReady.Builder ready =
         PartitionsReady.newBuilder().setJob(job()).setDigest(wanted.getDigest());
     partitions().stream()
         .filter(
             p ->
                 isWhole(p, wanted.getDigest())
-                    && (filled || (told != null && told.getPartitionsList().contains(p))))
+                    && (world.time.now() >= filledAt
+                        || (told != null && told.getPartitionsList().contains(p))))
         .forEach(ready::addPartitions);
     if (!ready.build().equals(told)) {
       told = ready.build();
