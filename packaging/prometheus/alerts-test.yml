@@ -28,6 +28,18 @@ tests:
       - expr: 'count(ALERTS{alertname="RoostNightNeverRan",alertstate="firing"})'
         eval_time: 25h
         exp_samples: [{ labels: "{}", value: 1 }]
+  # A later night dies before its import.
+  - interval: 1m
+    input_series:
+      - { series: 'roost_label_success_age_seconds{owner="night",label="night-start"}', values: "0+60x60" }
+      - { series: 'roost_label_success_age_seconds{owner="night",label="import"}', values: "72000+60x60" }
+      - { series: 'roost_label_success_age_seconds{owner="night",label="night"}', values: "71000+60x60" }
+      - { series: 'roost_label_success_age_seconds{owner="night",label="news"}', values: "70000+60x60" }
+      - { series: 'roost_label_running{owner="night",label="news"}', values: "0x60" }
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertname=~"RoostNight.*",alertstate="firing"})'
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="RoostNightStopped"}', value: 1 }]
   # A scan that follows its import may run for hours.
   - interval: 1m
     input_series:

@@ -86,6 +86,8 @@ groups:
           (
             min by (owner) (roost_label_success_age_seconds{label=~"import|night"})
               < max by (owner) (roost_label_success_age_seconds{label=~"night|news"})
+            or min by (owner) (roost_label_success_age_seconds{label="night-start"})
+              < max by (owner) (roost_label_success_age_seconds{label="news"})
             or min by (owner) (roost_label_success_age_seconds{label="import",owner="night"})
               unless on (owner) roost_label_success_age_seconds{label="night"}
             or min by (owner) (roost_label_success_age_seconds{label="night-start"})

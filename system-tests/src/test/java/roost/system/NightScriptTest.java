@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import roost.system.web.Http;
+import roost.testing.KnownBug;
 
 /**
  * The script that the archive's timer runs, and the shipped alerts on the metrics that it leaves.
@@ -167,6 +168,7 @@ class NightScriptTest {
                 conf)
             .out()
             .strip();
+    settings.put("RESULTS", "/" + owner + "//results/");
     // The job ends just when the script waits for it.
     program(
         "roost",
@@ -188,13 +190,39 @@ class NightScriptTest {
   void lociAreWrittenThoughTheEarlierNightCannotBeRead() throws Exception {
     cluster.ok("put", source.resolve("pheno.tsv"), "/" + owner + "/results/2030-01-01/other");
     Files.createFile(scratch.resolve("loci-2030-01-01.tsv"));
-    start("2030-01-02").waitFor();
+    run("2030-01-02", 1);
     assertThat(scratch.resolve("loci-2030-01-02.tsv")).isNotEmptyFile();
 
     run("2030-01-03", 0);
 
     assertThat(news("2030-01-03")).containsExactly("CHROM CHANGE", "1 kept");
     assertAlerts();
+  }
+
+  @Test
+  void anEarlierNightIsNotPassedOverForAnOutage() throws Exception {
+    Files.createFile(scratch.resolve("loci-2030-01-01.tsv"));
+    program(
+        "roost",
+        """
+        case "$*" in
+          "ls "*2030-01-01) [ -e failed ] || { touch failed; echo "No leader" >&2; exit 5; } ;;
+        esac
+        """);
+
+    run("2030-01-02", 5);
+
+    assertThat(scratch.resolve("night.log")).content().contains("No leader");
+    assertThat(scratch.resolve("loci-2030-01-02.tsv")).doesNotExist();
+  }
+
+  @Test
+  @KnownBug("Only the cluster has metrics, so a night that can't reach it leaves none")
+  void aNightThatCannotReachTheClusterRaisesAnAlert() throws Exception {
+    settings.put("ROOST_CONF", Files.createFile(scratch.resolve("empty.conf")).toString());
+    start("2030-01-01").waitFor();
+
+    assertAlerts("RoostNightFailed");
   }
 
   /** Systemd's limit counts every kind of start, so the tries are the command's own. */
