@@ -20,6 +20,7 @@ Comparing rows with the summary was rejected, since a query for one region would
 Independent testers (models) found these in the fix.
 
 **It refused a whole result** (`results-refuses-whole-result`). Another job's output lay in the scan's folder, and its parts were counted with the scan's. Now only the scan's own tables go by its summary: the parts at the top if there are any, or else the folders of the phenotypes that it names. The test is `MissingPartTest.anotherJobsPartsAreNotCountedWithTheScans`.
+Beside several phenotypes, `results` and `export` still took that output for one more table. They now pass over folders that the summary doesn't name, unless you name them. `partsWithoutRowsAndAnotherJobsOutputInsideAreNoLack` shows it.
 
 **It passed a table that had lost all its parts** (`results-passes-missing-table`). `results` printed 600 of 900 rows, since only folders with a part were checked. Now each phenotype that the summary names, and the reader wants, must have parts. The test is `MissingPartTest.aTableThatHasLostAllItsPartsIsRefused`.
 

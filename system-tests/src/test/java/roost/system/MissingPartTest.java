@@ -33,8 +33,10 @@ class MissingPartTest extends AnalystsTools {
         awk 'BEGIN { print "IID Y Z" } { print $2, NR * 7 % 11, NR % 5 }' c/small/few.fam | roost put - /ann/two.tsv
         roost scan --input /ann/c/small --pheno /ann/two.tsv --pheno-name Y,Z --reduces 7 --region 1:5-7 \\
           --max-p 0.5 --plot plots --output /ann/two
-        roost results /ann/two && roost cat /ann/two/Z
+        roost results /ann/two >two.tsv && roost cat /ann/two/Z
         echo row | roost put - /ann/two/mine/part-00000 && roost cat /ann/two/mine
+        roost results /ann/two >beside.tsv
+        cmp two.tsv beside.tsv
         roost rm /ann/two/Z/part-00000
         exits 3 roost cat /ann/two/Z
         """);

@@ -94,7 +94,24 @@ public final class StoredResult {
           ErrorCode.INVALID, top + " is a file. Name the folder that holds all of the parts.");
     }
     requireWhole(top, files, named, summary);
-    return new Summarised(rowsOf(top, files, named, start), summary);
+    List<ListedFile> own = named.isEmpty() ? withoutOtherJobs(top, files, summary) : files;
+    return new Summarised(rowsOf(top, own, named, start), summary);
+  }
+
+  private static List<ListedFile> withoutOtherJobs(
+      String top, List<ListedFile> files, Optional<String> summary) {
+    String summaryPath = RoostPaths.child(top, SummaryFile.NAME);
+    Set<String> scanned = Set.copyOf(summary.map(SummaryFile::phenotypes).orElse(List.of()));
+    if (scanned.isEmpty() || files.stream().noneMatch(file -> file.path().equals(summaryPath))) {
+      return files;
+    }
+    return files.stream()
+        .filter(
+            file -> {
+              String folder = RoostPaths.parent(file.path());
+              return folder.equals(top) || scanned.contains(phenotypeIn(folder));
+            })
+        .toList();
   }
 
   /** Another job's output may lie in a scan's, so only the scan's tables go by its summary. */
