@@ -40,12 +40,12 @@ class LauncherTest {
     Path saved = folder.resolve("saved");
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
       Launcher.Exit full = run(launcher, "/dev/full", "echo lost; true");
-      assertThat(full.status()).isEqualTo(125);
+      assertThat(ownStatus(full)).isEqualTo(125);
       assertThat(full.output()).contains("No space left on device");
-      assertThat(run(launcher, "" + folder, "echo lost").status()).isEqualTo(125);
+      assertThat(ownStatus(run(launcher, "" + folder, "echo lost"))).isEqualTo(125);
 
-      assertThat(run(launcher, "" + saved, "sleep 1000 & exit 3").status()).isEqualTo(3);
-      assertThat(run(launcher, "" + saved, "echo a; echo b >/dev/stdout").status()).isEqualTo(0);
+      assertThat(ownStatus(run(launcher, "" + saved, "sleep 1000 & exit 3"))).isEqualTo(3);
+      assertThat(ownStatus(run(launcher, "" + saved, "echo a; echo b >/dev/stdout"))).isEqualTo(0);
       assertThat(saved).hasContent("a\nb\n");
     }
   }
@@ -270,6 +270,11 @@ class LauncherTest {
       throws IOException {
     DiskWatch disk = new DiskWatch(gauge, System::nanoTime);
     return launcher.run(folder, disk, "", List.of("/bin/sh", "-c", script), patience, () -> false);
+  }
+
+  private static int ownStatus(Launcher.Exit exit) {
+    assertThat(exit.cutShort()).isEmpty();
+    return exit.status();
   }
 
   private static Gauge roomy() {

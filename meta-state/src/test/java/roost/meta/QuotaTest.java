@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.meta.jobs.Accounts;
 import roost.meta.namespace.FilePath;
+import roost.testing.KnownBug;
 import roost.wire.Frames;
 import roost.wire.Layout;
 import roost.wire.RoostException;
@@ -93,6 +94,20 @@ class QuotaTest {
     assertThat(used("/renamed")).isEqualTo(30);
     log.run(by("ann", restore(log.trash("/").getFirst(), "/elsewhere")));
     assertThat(used("/renamed")).isZero();
+  }
+
+  @Test
+  @KnownBug("What a purge leaves to keep imports out counts in no quota")
+  void purgesCannotLeaveMoreRecordsThanTheQuotaHasFiles() {
+    assertRefused(
+        DENIED,
+        "quota",
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            put("/q/" + i, 0);
+            log.run(by("ann", purge("/q/" + i)));
+          }
+        });
   }
 
   @Test

@@ -153,6 +153,12 @@ class BackupTest {
 
       TestCluster.await(() -> cluster.roost("status").exitCode() == 0);
       assertThat(cluster.ok("status").out()).doesNotContain("roost meta resume");
+      // The late workers stand in until three holders have the file, and are then not needed.
+      TestCluster.await(() -> firstHolders(cluster, "/kept").size() == 3);
+      List<String> holders = firstHolders(cluster, "/kept");
+      TestCluster.kill(
+          cluster.processes(late.stream().filter(name -> !holders.contains(name)).toList()));
+      assertHolds(cluster, "/kept", kept);
     }
   }
 

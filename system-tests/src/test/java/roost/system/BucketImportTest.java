@@ -280,9 +280,18 @@ class BucketImportTest {
 
     cluster.ok("import", source, "/local", "--update", "--delete");
     assertThat(stored("/local"))
-        .containsEntry("changed", "three")
-        .doesNotContainKey("gone")
-        .hasSize(5);
+        .isEqualTo(
+            Map.of(
+                "changed",
+                "three",
+                "later",
+                "one",
+                "now-a-folder",
+                "one",
+                "now-a-file/x",
+                "one",
+                "mounted/far",
+                "one"));
 
     for (String name : List.of("later", "now-a-folder", "now-a-file/x", "now-a-file")) {
       Files.delete(source.resolve(name));

@@ -172,6 +172,7 @@ class ReuseTest {
     cluster.ok("rm", "--purge", "-r", "/whole");
     await(
         () -> keptFiles().stream().noneMatch(file -> own.contains(file.getParent().getFileName())));
+    await(() -> copiesOf("only") == 0);
   }
 
   @Test

@@ -44,6 +44,9 @@ class HiddenWritersTest {
   @Test
   void anImportLooksAtAllNamesOfALocalSource() throws IOException {
     assumeThat(probe.isLocal(folder)).isTrue();
+    assumeThat(Files.getFileStore(folder).type())
+        .as("There a mapping holds only the file beneath")
+        .isNotEqualTo("overlay");
     Path old = Files.createFile(folder.resolve("old"));
     for (int i = 0; i < 10_001; i++) {
       Files.createSymbolicLink(folder.resolve("old" + i), old);
@@ -55,7 +58,6 @@ class HiddenWritersTest {
       try (FileChannel file = FileChannel.open(cut, CREATE, READ, WRITE)) {
         file.map(FileChannel.MapMode.READ_WRITE, 0, 1, writer);
       }
-      assumeThat(probe.hasWriter(cut)).as("On overlayfs it holds only the file beneath").isTrue();
       assertThat(UnfinishedFiles.below(folder, List.of())).containsExactly(Path.of("new/cut"));
     }
   }
