@@ -152,6 +152,23 @@ class GivingUpCopiesTest {
   }
 
   @Test
+  void soIsOneThatIsDrainingAndItsDrainThenEnds() throws RoostException {
+    long lost = blocks.get(7);
+    String outsider = outsider();
+    worker(outsider).strays.add(lost);
+    worker(outsider).stoodIn.add(lost);
+    cluster.setDraining(true, outsider);
+    holders.forEach(holder -> worker(holder).damaged.add(lost));
+    cluster.run(3);
+    assertThat(cluster.health().getMissing()).isZero();
+    assertThat(isDrained(outsider)).isFalse();
+
+    holders.forEach(holder -> worker(holder).damaged.clear());
+    cluster.run(3);
+    assertThat(isDrained(outsider)).isTrue();
+  }
+
+  @Test
   void anAwaitedBlockGetsACopyInPlaceOfOneThatIsCutOff() throws RoostException {
     cluster.write(cluster.request("r1w1").setPreferGroup(id));
     long open = cluster.log.block;
@@ -199,16 +216,49 @@ class GivingUpCopiesTest {
 
   @Test
   void aHolderThatIsCutOffIsDrainedWhileAnotherStandsByForIt() throws RoostException {
-    cluster.copying = true;
     cutFromAnOutsider(holders.get(0));
     cluster.setDraining(true, holders.get(1));
+    cluster.run(5);
+    worker(group().getJoining()).copies.put(id, group().getEpoch());
     cluster.run(10);
     assertThat(group().getStandbysList()).containsExactly(holders.get(1));
 
     cluster.setDraining(true, holders.get(0));
+    cluster.copying = true;
     cluster.run(10);
     assertThat(Topology.members(group())).doesNotContain(holders.get(0), holders.get(1));
     assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void aDrainEndsThoughAnotherHolderStaysCutOff() throws RoostException {
+    cluster.copying = true;
+    cutFromAnOutsider(holders.get(0));
+    cluster.run(2 * REPAIR_SECONDS);
+    assertThat(Topology.members(group())).isEqualTo(holders);
+
+    cluster.setDraining(true, holders.get(1));
+    cluster.run(15);
+
+    assertThat(isDrained(holders.get(1))).isTrue();
+    assertThat(cluster.leader.cutOff()).containsExactly(holders.get(0));
+    assertThat(cluster.isHealthy()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatHasOnlyOldCopiesOfThatHoldersData() throws RoostException {
+    cluster.copying = true;
+    cutFromAnOutsider(holders.get(0));
+    String former = outsider();
+    worker(former).copies.put(id, group().getEpoch());
+    worker(former).strays.addAll(blocks);
+    cluster.run(1);
+    cluster.setDraining(true, former);
+    assertThat(isDrained(former)).isFalse();
+
+    cluster.run(15);
+
+    assertThat(isDrained(former)).isTrue();
   }
 
   @Test
@@ -224,6 +274,11 @@ class GivingUpCopiesTest {
     cluster.start(returned);
     cluster.run(3 * REPAIR_SECONDS);
     assertThat(group().getHoldersList()).contains(returned);
+  }
+
+  private boolean isDrained(String worker) {
+    return cluster.status().getWorkersList().stream()
+        .anyMatch(each -> each.getWorker().getName().equals(worker) && each.getDrain().getDone());
   }
 
   private void cutFromAnOutsider(String holder) throws RoostException {

@@ -14,7 +14,7 @@ import roost.wire.proto.WorkerInfo;
 
 /**
  * Applies an operator's order to drain workers, or to put them back in service. From the entry on,
- * a draining worker has no open block and joins no group, so what it holds can only shrink.
+ * a draining worker has no open block and joins a group only to give back its missing blocks.
  */
 public final class Drains {
   /** From this format on, a drain outlasts the forgetting of its worker. */

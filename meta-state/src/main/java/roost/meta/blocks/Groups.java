@@ -139,7 +139,9 @@ public final class Groups {
   }
 
   private void changeStandIns(GroupRecord.Builder group, StandInChange change) {
-    if (!change.getAddList().stream().map(StandIn::getWorker).allMatch(topology::isInService)) {
+    Predicate<String> mayStandIn =
+        change.getHaveCopies() ? name -> topology.findWorker(name) != null : topology::isInService;
+    if (!change.getAddList().stream().map(StandIn::getWorker).allMatch(mayStandIn)) {
       return;
     }
     List.copyOf(group.getOpenList()).forEach(this::seal);

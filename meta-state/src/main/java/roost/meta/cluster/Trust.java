@@ -10,8 +10,10 @@ import roost.wire.proto.Upkeep;
  * their disks would call all newer bytes garbage.
  *
  * <pre>
+ * NORMAL, STRAYS  -- no witness reports to a new leader ------ UNWITNESSED
+ * UNWITNESSED     -- one does, and shows no loss ------------- as before
  * any             -- a restore ------------------------------- FROZEN
- * NORMAL, STRAYS  -- a recovery, or a worker knows of more --- SUSPECT
+ * all but FROZEN  -- a recovery, or a worker knows of more --- SUSPECT
  * NORMAL          -- a missing block turns up after a resume - STRAYS
  * STRAYS          -- no block is missing any more ------------ NORMAL
  * STRAYS          -- resume --check -------------------------- SUSPECT
@@ -27,6 +29,9 @@ public enum Trust {
   /** A worker has a missing block of a group that it is not in. Its holders may only be late. */
   STRAYS,
 
+  /** The only workers that would know of a loss of the last changes are all away. */
+  UNWITNESSED,
+
   /** Changes may have been lost. New ones are taken. */
   SUSPECT,
 
@@ -40,6 +45,10 @@ public enum Trust {
   private static final String WHY_NOTHING_IS_DELETED =
       "The metadata was recovered, or has lost changes. The workers may hold lost files, so they"
           + " delete nothing until an admin runs `roost meta resume`";
+
+  private static final String WHY_WITNESSES_ARE_AWAITED =
+      "Three silent workers witnessed the metadata's last changes. Nothing is deleted until one of"
+          + " them is back, or an admin runs `roost meta resume --anyway`";
 
   /**
    * As far as it is logged. No worker need know of what a recovery lost, so every one counts.
@@ -56,6 +65,9 @@ public enum Trust {
     }
     if (cluster.getChangesLost() || isUnresumed(recovery, cluster)) {
       return SUSPECT;
+    }
+    if (cluster.getHeldForWitnesses()) {
+      return UNWITNESSED;
     }
     return cluster.getHeldForStrays() ? STRAYS : NORMAL;
   }
@@ -84,7 +96,11 @@ public enum Trust {
 
   /** Why no space returns though changes are taken, or empty. */
   public String deletionObstacle() {
-    return mayDelete() || this == FROZEN ? "" : WHY_NOTHING_IS_DELETED;
+    return switch (this) {
+      case NORMAL, FROZEN -> "";
+      case UNWITNESSED -> WHY_WITNESSES_ARE_AWAITED;
+      case STRAYS, SUSPECT -> WHY_NOTHING_IS_DELETED;
+    };
   }
 
   public static ClusterRecord.Builder afterRedo(ClusterRecord cluster, long recovery) {
@@ -95,6 +111,9 @@ public enum Trust {
     ClusterRecord.Builder next = cluster.toBuilder();
     if (upkeep.getChangesLost()) {
       return next.setChangesLost(true);
+    }
+    if (upkeep.hasHeldForWitnesses()) {
+      next.setHeldForWitnesses(upkeep.getHeldForWitnesses());
     }
     return upkeep.hasHeldForStrays() ? next.setHeldForStrays(upkeep.getHeldForStrays()) : next;
   }
@@ -107,6 +126,7 @@ public enum Trust {
       return cluster.getHeldForStrays() ? next.setChangesLost(true) : next;
     }
     next.clearFrozen().clearChangesLost().setResumedRecovery(recovery);
+    next.clearWitnesses().clearHeldForWitnesses();
     // The entries of earlier releases have none.
     if (relocate.getBlockHorizon() > 0) {
       next.setResumedIndex(cluster.getLastIndex()).setResumedBlock(relocate.getBlockHorizon());

@@ -65,7 +65,8 @@ record UpkeepRules(Upkeep request) implements CommandRules {
     if (request.hasTrashGiving()) {
       TrashGiving.set(store, request.getTrashGiving());
     }
-    if (request.hasHeldForStrays() && !request.getHeldForStrays()) {
+    if ((request.hasHeldForStrays() && !request.getHeldForStrays())
+        || (request.hasHeldForWitnesses() && !request.getHeldForWitnesses())) {
       entry.groups().reviseAll();
     }
     if (RevocationLog.mayRepeat(entry.cluster().getFrozen(), entry.actor().format())) {

@@ -255,6 +255,9 @@ public final class MetaState implements StateMachine {
     if (cluster.getFormat() == 0) {
       next.setBeganPrivate(next.getFormat() >= Rights.SINCE_FORMAT);
     }
+    if (command.getFloor().getWitnessesCount() > 0) {
+      next.clearWitnesses().addAllWitnesses(command.getFloor().getWitnessesList());
+    }
     if (cluster.getId().isEmpty()) {
       next.setId(HexFormat.of().formatHex(command.getId().toByteArray()));
     }

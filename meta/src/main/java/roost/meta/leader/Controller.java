@@ -513,6 +513,11 @@ public final class Controller {
     return panel.addresses(slow);
   }
 
+  /** See {@link WitnessPanel#names}. */
+  public List<String> witnessNames(List<String> logged) {
+    return panel.names(logged);
+  }
+
   private long monotonicNanos() {
     return MILLISECONDS.toNanos(monotonicMillis.getAsLong());
   }

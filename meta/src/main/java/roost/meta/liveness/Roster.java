@@ -329,7 +329,7 @@ public final class Roster {
   /**
    * All groups of which a worker may have files. Empty unless it has listed every one of its disks.
    */
-  Optional<List<Integer>> groupsOnDisks(String worker) {
+  public Optional<List<Integer>> groupsOnDisks(String worker) {
     return Optional.of(report(worker))
         .filter(beat -> beat.hasListing() && beat.getLostDisksCount() == 0)
         .map(beat -> beat.getListing().getGroupsList());

@@ -46,6 +46,14 @@ public final class WitnessPanel {
     return members.stream().map(name -> topology.info(name).getAddress()).toList();
   }
 
+  /** The members as last chosen. A new leader begins with those that are {@code logged}. */
+  public List<String> names(List<String> logged) {
+    if (members.isEmpty()) {
+      members = logged.stream().filter(name -> topology.findWorker(name) != null).toList();
+    }
+    return members;
+  }
+
   private List<String> choose(Set<String> slow) {
     List<WorkerInfo> left = new ArrayList<>(topology.workers());
     left.removeIf(worker -> !roster.isWorking(worker.getName()));

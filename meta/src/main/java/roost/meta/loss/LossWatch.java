@@ -1,14 +1,16 @@
 package roost.meta.loss;
 
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import roost.consensus.View;
 import roost.meta.blocks.Catalog;
 import roost.meta.cluster.Clusters;
@@ -19,6 +21,7 @@ import roost.meta.leader.Controller;
 import roost.meta.state.MetaState;
 import roost.meta.stored.ClusterRecord;
 import roost.meta.stored.WorkerRecord;
+import roost.wire.Frames;
 import roost.wire.Runs;
 import roost.wire.proto.AppliedIndex;
 import roost.wire.proto.Command;
@@ -39,6 +42,8 @@ import roost.wire.proto.Upkeep;
  * journal/lost-metadata.md.
  */
 public final class LossWatch {
+  private static final int WITNESSES_LOGGED_SINCE_FORMAT = 8;
+
   private final MetaState state;
   private final long term;
   private final LongSupplier recovery;
@@ -51,6 +56,9 @@ public final class LossWatch {
 
   /** Later reports only echo this leader. */
   private final Set<String> examined = new HashSet<>();
+
+  /** This leader's witnesses, as of the last look. */
+  private List<String> panel = List.of();
 
   private boolean lossToLog;
 
@@ -154,9 +162,13 @@ public final class LossWatch {
   /** That of a snapshot, less what has shown since, logged or not. */
   public Trust trustIn(View snapshot) {
     long mark = recovery.getAsLong();
+    // In this order, since the report that ends the wait may have shown a loss.
+    boolean waits = awaitsWitness();
     Trust shown = hasLossToLog() ? Trust.SUSPECT : Trust.NORMAL;
-    return Collections.max(
-        List.of(shown, Trust.of(state.cluster(), mark), Trust.of(snapshot, mark)));
+    return Stream.of(state.cluster(), Clusters.read(snapshot))
+        .map(cluster -> waits ? cluster : cluster.toBuilder().clearHeldForWitnesses().build())
+        .map(cluster -> Trust.of(cluster, mark))
+        .reduce(shown, BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
   /** The parts of uploads up to this id may have been freed by changes that were lost. */
@@ -168,11 +180,31 @@ public final class LossWatch {
   /** Gives a client's command the least ids that it may use. Returns false if it must wait. */
   public synchronized boolean setFloor(Command.Builder command) {
     command.setFloor(noted(command.hasSubmitJob() ? ids.floorOfJob() : ids.floor()));
+    if (isPanelToBeLogged()) {
+      command.getFloorBuilder().addAllWitnesses(panel);
+    }
     if (command.hasRelocate()) {
       command.getRelocateBuilder().setBlockHorizon(command.getFloor().getLeast().getBlock());
     }
     // The floor would hide the loss from the next leader.
     return !hasLossToLog();
+  }
+
+  /** With a smaller panel, two failures could stop all deletion. */
+  private boolean isPanelToBeLogged() {
+    return panel.size() == Frames.COPIES
+        && !state.cluster().getWitnessesList().containsAll(panel)
+        && !awaitsWitness()
+        && state.activeFormat() >= WITNESSES_LOGGED_SINCE_FORMAT;
+  }
+
+  /** Only a leader that awaited none can have forgotten one of them. */
+  private synchronized boolean awaitsWitness() {
+    List<String> logged = state.cluster().getWitnessesList();
+    return !logged.isEmpty()
+        && logged.stream()
+            .allMatch(
+                name -> !examined.contains(name) && state.topology().findWorker(name) != null);
   }
 
   /**
@@ -199,7 +231,27 @@ public final class LossWatch {
   /** The next command to log, of which {@link #logged} must hear before this is asked again. */
   public Optional<Command.Builder> due(View snapshot, Controller leader) {
     long oldestJob = new JobRecords(snapshot).oldestRunning();
-    return redoOrSkip().or(() -> failureOf(oldestJob)).or(() -> holdForStrays(snapshot, leader));
+    notePanel(leader.witnessNames(state.cluster().getWitnessesList()));
+    return redoOrSkip()
+        .or(() -> failureOf(oldestJob))
+        .or(() -> holdForWitnesses(snapshot, leader))
+        .or(() -> holdForStrays(snapshot, leader));
+  }
+
+  private synchronized void notePanel(List<String> names) {
+    panel = names;
+  }
+
+  /**
+   * The other workers may not have heard of the last saves, so their reports prove nothing. Until
+   * one of them reports, nobody could delete anyway.
+   */
+  private Optional<Command.Builder> holdForWitnesses(View snapshot, Controller leader) {
+    boolean held = Clusters.read(snapshot).getHeldForWitnesses();
+    boolean due = awaitsWitness() && (held || (hasWitness() && !leader.awaitsReports()));
+    return due == held
+        ? Optional.empty()
+        : Optional.of(Command.newBuilder().setUpkeep(Upkeep.newBuilder().setHeldForWitnesses(due)));
   }
 
   /** A command that was due has been applied. */

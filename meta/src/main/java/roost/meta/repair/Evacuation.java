@@ -5,9 +5,11 @@ import static java.util.Comparator.comparingDouble;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import roost.meta.blocks.Topology;
@@ -53,7 +55,56 @@ final class Evacuation {
     Collections.shuffle(left, round.random);
     Evacuation evacuation = new Evacuation(round, shares);
     left.forEach(copy -> evacuation.move(copy.worker, copy.group));
+    evacuation.replaceCutOffHolders();
     return evacuation.blockers;
+  }
+
+  /**
+   * Repair leaves a holder that is cut off in place, since it has lost nothing. But its copies
+   * don't count, so a draining worker that has left the holders could not give up its own.
+   */
+  private void replaceCutOffHolders() {
+    if (round.roster.cutOff().isEmpty()) {
+      return;
+    }
+    List<Copy> awaited = new ArrayList<>();
+    Set<Integer> kept = groupsKeptByLeavers();
+    for (String holder : new TreeSet<>(round.roster.cutOff())) {
+      round.topology.groupsOf(holder).stream()
+          .filter(group -> kept.contains(group.getId()) && group.getLiveBlocks() > 0)
+          .filter(group -> group.getHoldersList().contains(holder))
+          .forEach(group -> awaited.add(new Copy(holder, group)));
+    }
+    Collections.shuffle(awaited, round.random);
+    Candidates dependable = targets.require(target -> round.roster.isDependable(target.getName()));
+    for (Copy copy : awaited) {
+      GroupRecord group = copy.group;
+      List<String> staying = Relief.without(copy.worker, group);
+      if (group.getJoining().isEmpty()
+          && !round.hasStepFor(group)
+          && round.copies.areWhole(staying, group)
+          && !round.repairNeedsAny(Topology.members(group))
+          && searches++ < MOST_SEARCHES) {
+        search(copy.worker, group, staying, dependable);
+      }
+    }
+  }
+
+  /** Those of which a draining worker has copies without being a holder. */
+  private Set<Integer> groupsKeptByLeavers() {
+    Set<Integer> kept = new HashSet<>();
+    for (String worker : round.topology.draining()) {
+      Set<Integer> own = new HashSet<>(round.roster.groupsOnDisks(worker).orElse(List.of()));
+      for (GroupRecord group : round.topology.groupsOf(worker)) {
+        if (group.getHoldersList().contains(worker)) {
+          own.remove(group.getId());
+        } else {
+          own.add(group.getId());
+        }
+      }
+      kept.addAll(own);
+    }
+    return kept;
   }
 
   private void move(String leaver, GroupRecord group) {
@@ -78,7 +129,7 @@ final class Evacuation {
     if (round.repairNeedsAny(Topology.members(group))) {
       block(leaver, group, "waits for repairs to end");
     } else if (searches++ < MOST_SEARCHES) {
-      search(leaver, group, staying);
+      search(leaver, group, staying, targets);
     }
   }
 
@@ -91,11 +142,11 @@ final class Evacuation {
         && !round.hasStepFor(group);
   }
 
-  private void search(String leaver, GroupRecord group, List<String> staying) {
+  private void search(String leaver, GroupRecord group, List<String> staying, Candidates among) {
     ToLongFunction<WorkerInfo> racks =
         target -> round.copies.racks(new Relief(group, leaver, target.getName()).outcome());
     Candidates roomy =
-        targets
+        among
             .onOtherMachinesThan(staying.stream().map(round.topology::info).toList())
             .require(target -> shares.fits(group, target.getName()));
     Candidates spread =

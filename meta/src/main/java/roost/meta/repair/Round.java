@@ -144,10 +144,15 @@ final class Round {
   }
 
   void addStandIns(GroupRecord group, int parts, List<StandIn> added) {
-    take(
-        group,
-        GroupStep.newBuilder()
-            .setStandIns(StandInChange.newBuilder().setParts(parts).addAllAdd(added)));
+    StandInChange.Builder change = StandInChange.newBuilder().setParts(parts).addAllAdd(added);
+    take(group, GroupStep.newBuilder().setStandIns(change));
+  }
+
+  /** The same for workers that have copies already. */
+  void adoptStandIns(GroupRecord group, int parts, List<StandIn> added) {
+    StandInChange.Builder change = StandInChange.newBuilder().setParts(parts).addAllAdd(added);
+    change.setHaveCopies(format >= Strays.DRAINING_SINCE_FORMAT);
+    take(group, GroupStep.newBuilder().setStandIns(change));
   }
 
   /** Lets one go from each part that can spare one, the latest first. Returns whether any does. */

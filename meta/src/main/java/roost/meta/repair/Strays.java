@@ -20,6 +20,9 @@ import roost.wire.proto.WorkerInfo;
  * worker becomes a stand-in, so it verifies its copies, and readers and repair find them.
  */
 final class Strays {
+  /** Until then, the log takes no stand-in that is draining. */
+  static final int DRAINING_SINCE_FORMAT = 8;
+
   private final Round round;
   private final Roster roster;
   private final ToIntFunction<GroupRecord> partsFor;
@@ -37,8 +40,8 @@ final class Strays {
     for (WorkerInfo worker : round.topology.workers()) {
       String name = worker.getName();
       for (int group : roster.strayBlocks(name).keySet()) {
-        // The log takes no stand-in that is draining.
-        if (roster.isWorking(name) && !worker.getDraining()) {
+        if (roster.isWorking(name)
+            && (round.format >= DRAINING_SINCE_FORMAT || !worker.getDraining())) {
           workersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(name);
         }
       }
@@ -71,7 +74,7 @@ final class Strays {
       }
     }
     if (!found.isEmpty()) {
-      round.addStandIns(group, parts, found);
+      round.adoptStandIns(group, parts, found);
     }
     return !found.isEmpty();
   }
