@@ -53,6 +53,17 @@ class LargeFamiliesTest extends FitFixture {
     assertThat(scans.shrunk().summary()).contains("Warning: an earlier release fitted the model");
   }
 
+  /** One draw of a hundred families is off by a tenth, with or without a model. */
+  @Test
+  void onAverageThoseAreTheTrueEffects() throws IOException {
+    int draws = 8;
+    double sum = 0;
+    for (int i = 0; i < draws; i++) {
+      sum += meanOf(scansOfFamiliesOf(8, "Y").scaled(), Scans.BETA);
+    }
+    assertThat(sum / draws).isCloseTo(1, within(0.1));
+  }
+
   @Test
   void soDoThoseOfAPhenotypeThatHalfOfThemLack() throws IOException {
     measured = i -> i % 2 == 0;

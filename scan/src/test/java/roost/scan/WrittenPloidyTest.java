@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import roost.scan.MemoryJob.Plan;
 import roost.scan.joined.Form;
+import roost.testing.KnownBug;
 
 /** Other tools find in the files of roost genotypes the copies of X that a scan counts. */
 class WrittenPloidyTest extends ScanFixture {
@@ -17,6 +18,13 @@ class WrittenPloidyTest extends ScanFixture {
     return Scans.rows(genotypes(Form.PGEN, new Plan(50, 2, 3)).file(file)).stream()
         .map(row -> row.get(number))
         .toList();
+  }
+
+  @Test
+  @KnownBug("PLINK refuses a split contig, so a variant of XY amid X is written as X")
+  void aVariantOfXyAmidXStaysDiploidInAPgen() throws IOException {
+    records("X 40000000" + ONE, "XY 50000000" + TWO, "X 60000000" + ONE);
+    assertThat(column("genotypes.pvar", 0)).filteredOn("X"::equals).hasSize(2);
   }
 
   @Test

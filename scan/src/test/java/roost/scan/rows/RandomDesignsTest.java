@@ -60,7 +60,7 @@ class RandomDesignsTest {
   @Test
   void firthsLikelihoodMayHaveTwoPeaks() throws IOException {
     assertRowsMatch(100_146, 100);
-    assertThat(new Reduction(new RandomDesign(100_146, 100, 30).cohort, folder).run().rows("CASE"))
+    assertThat(plain(new RandomDesign(100_146, 100, 30).cohort).run().rows("CASE"))
         .anySatisfy(row -> assertThat(row.beta()).isCloseTo(-0.2891931, withinPercentage(0.1)));
   }
 
@@ -84,10 +84,17 @@ class RandomDesignsTest {
         .isCloseTo(z, withinPercentage(0.01));
   }
 
+  /** These designs may have small levels, for which the oracle doesn't allow. */
+  private Reduction plain(Cohort cohort) {
+    Reduction reduction = new Reduction(cohort, folder);
+    reduction.conditional = false;
+    return reduction;
+  }
+
   private void assertRowsMatch(long seed, int samples) throws IOException {
     Cohort cohort = new RandomDesign(seed, samples, 30).cohort;
     cohort.studentP = true;
-    Reduction reduction = new Reduction(cohort, folder);
+    Reduction reduction = plain(cohort);
     try {
       reduction.run();
     } catch (BadInputException e) {

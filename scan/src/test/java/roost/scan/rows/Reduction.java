@@ -83,8 +83,8 @@ final class Reduction {
   long seed;
   boolean halved;
 
-  /** Whether small levels are allowed for, which the plain model's oracles don't do. */
-  boolean conditional;
+  /** Whether small levels are allowed for, as in a scan. The plain model's oracles don't. */
+  boolean conditional = true;
 
   /** Whether reducers test their last blocks at the same time. */
   boolean sideBySide;

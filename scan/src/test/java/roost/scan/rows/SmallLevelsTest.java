@@ -24,9 +24,7 @@ class SmallLevelsTest {
   @TempDir Path folder;
 
   private List<Row> scan(Cohort cohort) throws IOException {
-    Reduction reduction = new Reduction(cohort, folder);
-    reduction.conditional = true;
-    return reduction.run().rows("CASE");
+    return new Reduction(cohort, folder).run().rows("CASE");
   }
 
   /** The first of each set is its case. Any further samples are two large levels. */
@@ -178,7 +176,6 @@ class SmallLevelsTest {
       cohort.variant(_ -> cohort.sometimesMissing(missing, cohort.call(0.1)));
     }
     Reduction split = new Reduction(cohort, folder);
-    split.conditional = true;
     split.reducers = 7;
     split.seed = 5;
     assertThat(split.run().rows("CASE")).isEqualTo(scan(cohort));

@@ -298,6 +298,7 @@ class TiersTest {
   static TierCheck check(Cohort cohort, Path folder) throws IOException {
     Reduction reduction = new Reduction(cohort, folder);
     reduction.phenotypes = List.of("CASE");
+    reduction.conditional = false;
     reduction.reducers = 0; // Printed rows are needed only where the tiers differ.
     Study study = reduction.run().study();
     double[] outcomes = reduction.bySlot(cohort.columns.get("CASE"));

@@ -47,7 +47,6 @@ class TinyBatchesTest {
                 ? cohort.isCase(mean.applyAsDouble(i) - 2)
                 : cohort.random.nextGaussian() + mean.applyAsDouble(i));
     Reduction reduction = new Reduction(cohort, folder);
-    reduction.conditional = true;
     return reduction.run().rows("Y");
   }
 
