@@ -10,7 +10,7 @@
 
 **The same mistake, by reading.** If a folder's mount went away in the middle of a task, each file looked deleted. The listing, the copying and the second look of `--delete` now check that the source is still there before they believe that.
 
-**Tests.** `ImporterTest.aStoredCopyThatCannotBeReadNowIsNoFaultOfItsSource` and `aSourceThatIsUnmountedMeanwhileFailsEachStep`.
+**Tests.** `ImporterTest.aStoredCopyThatCannotBeReadNowIsNoFaultOfItsSource` and `aSourceThatIsUnmountedMeanwhileFailsEachStep`. The script then held, once: 0 of 24 files were stale.
 
 **Cost.** An import that must compare a file whose blocks are lost for good waits until the file is purged, as a scan of it would. Replacing an unreadable file at once was weighed: an outage after a `chmod -R` would then have rewritten the cohort.
 A mount below the source's top still looks like deleted files when it is away.

@@ -10,7 +10,7 @@
 
 **The same mistake, by reading.** A host name that could not be looked up counted as a machine of its own, so a worker could be rebooted unasked with its metadata node. `--roll` and `--plan` now refuse, unless it is a silent worker's.
 
-**Tests.** `RollTest.norHasAMetadataNodeThatWasSilent...` and `aHostThatCannotBeLookedUp...`.
+**Tests.** `RollTest.norHasAMetadataNodeThatWasSilent...` and `aHostThatCannotBeLookedUp...`. The script resumes the node only at its command, which now never comes. Resumed by hand, the roll went on, with one node down at a time.
 
 **Cost.** A roll no longer starts a metadata node that is down. It waits for it.
 
