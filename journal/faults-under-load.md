@@ -68,3 +68,15 @@ A head could open blocks ahead, but with blocks of 256 MiB that would serve only
 `burst`, `crowd` and `starved-home` passed once on five shared cores, with a build that had bounded calls and did not yet judge a home's pulling.
 On `82908b40`, `burst` had not ended after two minutes, and held up the other clients. `crowd` was not run there.
 `starved-home` passed on both, as the worker fell silent: after 9 s on the release, and otherwise only in time for a job of 48 s, where 53 were allowed. It now draws how starved the worker is, and has not been seen to fail. None of the three is in CI.
+
+## The last build
+
+Three runs with seed 4107 on five cores, one at a time, with the full CI on the same machine. All passed, with their audits.
+
+| Faults | Remarks |
+|---|---|
+| `empty-worker`, `power-cut-after-repair` | As above |
+| `empty-folder`, `stale-majority`, `power-cut-in-repair`, `lose-disk`, `worker-mtu`, `kill-rack`, `starved-home` | No call took over 11 s |
+| `destroy`, `flip-shuffle`, `replies-lost`, `worker-without-workers`, `flap-rack` | The longest calls of the last three took 3.7, 5.9 and 4.2 s. The median call took 40 ms, where it took about 150 with two runs at once |
+
+At the end of each, an emptied metadata node caught up in 3 to 7 s. The other faults outside CI were not run, nor were the planted defects.
