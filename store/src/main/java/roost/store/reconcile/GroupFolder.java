@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,6 +35,10 @@ public final class GroupFolder {
   private static final String ID = "[1-9][0-9]{0,8}|1[0-9]{9}";
 
   private static final Pattern GROUP_NAME = Pattern.compile(ID);
+
+  private interface FileAction {
+    void run(Path file) throws IOException;
+  }
 
   private final LocalWorker localWorker;
   private final int group;
@@ -122,9 +127,7 @@ public final class GroupFolder {
   }
 
   void delete(long block) throws IOException {
-    for (Path file : files(block)) {
-      delete(file);
-    }
+    onEachFile(block, this::delete);
   }
 
   /** The marker goes last: a half-copied file must never be without it. */
@@ -136,11 +139,29 @@ public final class GroupFolder {
     }
   }
 
-  void punch(FolderPlan.Punch punch) throws IOException {
-    for (Path file : files(punch.block())) {
-      if (localWorker.disk().call(() -> Files.exists(file))) {
-        localWorker.disk().run(() -> Holes.punch(file, punch.holes()));
+  /** {@code onSuspect} takes offsets beside the holes that may be unreadable. */
+  void punch(FolderPlan.Punch punch, LongConsumer onSuspect) throws IOException {
+    onEachFile(
+        punch.block(),
+        file -> {
+          if (localWorker.disk().call(() -> Files.exists(file))) {
+            localWorker.disk().run(() -> Holes.punch(file, punch.holes(), onSuspect));
+          }
+        });
+  }
+
+  /** A failure on one disk must not keep purged bytes on another. */
+  private void onEachFile(long block, FileAction action) throws IOException {
+    IOException failure = null;
+    for (Path file : files(block)) {
+      try {
+        action.run(file);
+      } catch (IOException e) {
+        failure = e;
       }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 

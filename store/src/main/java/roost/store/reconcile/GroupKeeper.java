@@ -194,7 +194,7 @@ final class GroupKeeper {
       returnSpace(
           punch.block(),
           () -> {
-            folder.punch(punch);
+            folder.punch(punch, offset -> suspect(punch.block(), offset));
             state.punched(punch);
           });
     }

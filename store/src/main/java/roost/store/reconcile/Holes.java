@@ -11,9 +11,11 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Linux's hole punching, which zeroes bytes and frees their pages but keeps every offset. */
 final class Holes {
@@ -21,6 +23,7 @@ final class Holes {
   private static final int PUNCH_HOLE_KEEP_SIZE = 0x3;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int SEEK_HOLE = 4;
+  private static final int EOPNOTSUPP = 95;
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO =
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
@@ -55,22 +58,26 @@ final class Holes {
     return found;
   }
 
-  static void punch(Path file, List<Range> holes) throws IOException {
+  /** As a {@link PunchRun} does. */
+  static void punch(Path file, List<Range> holes, LongConsumer onSuspect) throws IOException {
+    long pageBytes = Files.getFileStore(file).getBlockSize();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(CALL_STATE);
       int descriptor =
           (int) call(file, OPEN, state, arena.allocateFrom("" + file), O_WRONLY_CLOEXEC);
+      PunchRun.Puncher puncher =
+          hole -> {
+            long length = hole.end() - hole.start();
+            call(file, FALLOCATE, state, descriptor, PUNCH_HOLE_KEEP_SIZE, hole.start(), length);
+          };
       try {
-        for (Range hole : holes) {
-          long length = hole.end() - hole.start();
-          call(file, FALLOCATE, state, descriptor, PUNCH_HOLE_KEEP_SIZE, hole.start(), length);
-        }
+        new PunchRun(pageBytes, puncher, onSuspect).punchAll(holes);
       } finally {
+        // Afterwards, since it may need the room.
+        PunchRecord.write(file, holes);
         call(file, CLOSE, state, descriptor);
       }
     }
-    // Afterwards, since it may need the room.
-    PunchRecord.write(file, holes);
   }
 
   private static long call(
@@ -83,9 +90,11 @@ final class Holes {
       throw new IllegalStateException("A native call failed", e);
     }
     if (result < 0) {
+      int errno = state.get(JAVA_INT, ERRNO);
       throw new IOException(
-          "Cannot punch holes in %s (errno %d), so its deleted bytes stay. Use ext4 or XFS."
-              .formatted(file, state.get(JAVA_INT, ERRNO)));
+          "Cannot punch holes in %s (errno %d), so some deleted bytes stay. %s"
+              .formatted(
+                  file, errno, errno == EOPNOTSUPP ? "Use ext4 or XFS." : "It is tried again."));
     }
     return result;
   }
