@@ -143,6 +143,13 @@ class UploadsTest {
   }
 
   @Test
+  void anOwnerWithNothingButPartsIsAmongTheOwners() {
+    assertThat(new Accounts(log.store).owners())
+        .map(use -> use.getAccount().getOwner() + " " + use.getBytes())
+        .contains("ann 60");
+  }
+
+  @Test
   void aPartThatIsDeniedIsInTheAuditTrailFromFormatSeven() throws IOException {
     log = TestLog.withBlock(6);
     log.countAll();

@@ -96,11 +96,12 @@ public record Accounts(View view, int format) {
         .toList();
   }
 
-  /** All who have a file, a running job or a quota, in name order. */
+  /** All who have a file, an unfinished upload, a running job or a quota, in name order. */
   public List<Use> owners() {
     Set<String> owners = new TreeSet<>(FolderTotals.read(view, Tree.ROOT).getOwnedMap().keySet());
     owners.addAll(FolderTotals.read(view, Trash.FOLDER).getOwnedMap().keySet());
     owners.addAll(FolderTotals.read(view, Attic.FOLDER).getOwnedMap().keySet());
+    owners.addAll(OpenUploads.owners(view));
     List<RunningJob> running = running();
     running.forEach(job -> owners.add(job.getOwner()));
     try (View.Cursor quotas = Table.OWNER_QUOTAS.scan(view)) {

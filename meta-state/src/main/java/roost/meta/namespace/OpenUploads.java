@@ -74,6 +74,19 @@ public record OpenUploads(View view, String reader, boolean admin) {
     return Values.orEmpty(view, bytesKey(owner), Totals.parser()).getBytes();
   }
 
+  /** Those whose parts hold any bytes. */
+  public static List<String> owners(View view) {
+    List<String> owners = new ArrayList<>();
+    try (View.Cursor rows = Table.UPLOADED.scan(view)) {
+      while (rows.next()) {
+        if (Values.parse(Totals.parser(), rows.value()).getBytes() > 0) {
+          owners.add(new String(rows.key(), UTF_8).substring(1));
+        }
+      }
+    }
+    return owners;
+  }
+
   public static byte[] bytesKey(String owner) {
     return Table.UPLOADED.key(owner.getBytes(UTF_8));
   }
