@@ -73,7 +73,7 @@ public final class RocksStore implements AutoCloseable {
   }
 
   /**
-   * A database in which damage was once found opens only if all of it can be read.
+   * A database in which damage was once suspected opens only if all of it can be read.
    *
    * @param onUnreadable told before the reader is
    */
@@ -278,7 +278,7 @@ public final class RocksStore implements AutoCloseable {
   }
 
   private UncheckedIOException failure(RocksDBException e) {
-    if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+    if (mayShowDamage(e.getStatus())) {
       try {
         Files.write(suspicion, new byte[0]);
       } catch (IOException unrecorded) {
@@ -287,6 +287,14 @@ public final class RocksStore implements AutoCloseable {
     }
     String message = "The metadata database failed: " + e.getMessage();
     return new UncheckedIOException(message, new IOException(message, e));
+  }
+
+  /** A bad sector is an error of I/O, and fails no checksum. */
+  private static boolean mayShowDamage(@Nullable Status status) {
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || (status.getCode() == Status.Code.IOError
+                && status.getSubCode() != Status.SubCode.NoSpace));
   }
 
   /** Closes the store, and deletes a directory once the last reader has gone. */
