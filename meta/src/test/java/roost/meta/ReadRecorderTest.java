@@ -60,6 +60,26 @@ class ReadRecorderTest {
   }
 
   @Test
+  void aTrailThatIsBehindMakesReadersWaitAndDeniesNoChange() throws IOException {
+    try (Rpc rpc = new Rpc("secret");
+        ReadRecorder stuck =
+            new ReadRecorder(new MetaClient(rpc, List.of("127.0.0.1:1")), () -> 1, folder)) {
+      Caller ann = new Caller(Role.ANALYST, "analyst:ann");
+
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 100_000; i++) {
+                  stuck.note(ann, Deeds.deed("read", "/" + i));
+                }
+              })
+          .isInstanceOfSatisfying(
+              RoostException.class, e -> assertThat(e.failure().getHeldBack()).isTrue());
+      assertThatThrownBy(() -> stuck.noteApplied(ann, Deeds.deed("write", "/saved")))
+          .isInstanceOfSatisfying(RoostException.class, e -> assertThat(e.isLostReply()).isTrue());
+    }
+  }
+
+  @Test
   @KnownBug("Reads are logged behind their answers, so a machine's loss takes its last ones")
   void noReadIsAnsweredUnlessTheLogHasIt() throws IOException {
     try (RpcServer silent = new RpcServer("127.0.0.1:0", "secret");

@@ -37,6 +37,16 @@ public final class RoostException extends IOException {
     return refusedConnection;
   }
 
+  /** This is the right node, and the caller should ask it again. */
+  public static RoostException heldBack(String reason) {
+    return new RoostException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.NOT_LEADER)
+            .setHeldBack(true)
+            .setMessage(reason)
+            .build());
+  }
+
   public ErrorCode code() {
     return failure.getCode();
   }

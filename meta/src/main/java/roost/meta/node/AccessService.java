@@ -145,7 +145,7 @@ record AccessService(
   private Reply screenReply(Command command, Reply reply, Caller caller) throws RoostException {
     if (caller.role() == Role.TASK && !reply.hasFailure()) {
       for (AuditEntry.Builder deed : Commands.rulesOf(command).audit().deeds()) {
-        recorder.note(caller, deed);
+        recorder.noteApplied(caller, deed);
       }
     }
     return reply.hasJob()

@@ -100,12 +100,7 @@ final class Publications {
 
   private RoostException heldBack(String subject, Set<Long> blocks) {
     String why = term.call(leader -> leader.whyInsecure(blocks));
-    return new RoostException(
-        Failure.newBuilder()
-            .setCode(ErrorCode.NOT_LEADER)
-            .setHeldBack(true)
-            .setMessage(subject + " have fewer than three copies. " + why)
-            .build());
+    return RoostException.heldBack(subject + " have fewer than three copies. " + why);
   }
 
   /** Its code is UNAVAILABLE while the job should wait. */

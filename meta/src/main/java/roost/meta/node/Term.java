@@ -311,10 +311,9 @@ final class Term implements AutoCloseable {
         .build();
   }
 
-  /** Its code makes the caller ask again. */
+  /** It makes the caller ask again, and here: a worker's reports must not lose the leader. */
   static RoostException stillListening() {
-    return new RoostException(
-        ErrorCode.NOT_LEADER, "The metadata leader is still waiting to hear from the workers");
+    return RoostException.heldBack("The metadata leader is still waiting to hear from the workers");
   }
 
   private boolean upkeep() throws RoostException, InterruptedException {

@@ -67,7 +67,16 @@ public final class ReadRecorder implements AutoCloseable {
     }
   }
 
-  /** Fails if the log has fallen far behind: nothing is read unrecorded. */
+  /** As {@link #note}, for a change that has been made. Its sender must not hear otherwise. */
+  public void noteApplied(Caller caller, AuditEntry.Builder deed) throws RoostException {
+    try {
+      note(caller, deed);
+    } catch (RoostException e) {
+      throw new RoostException(ErrorCode.OUTCOME_UNKNOWN, e.failure().getMessage(), e);
+    }
+  }
+
+  /** Holds the caller back if the log has fallen far behind: nothing is read unrecorded. */
   public void noteAlways(Caller caller, AuditEntry.Builder deed) throws RoostException {
     Optional<TaskIdentity> task = caller.task();
     deed.setWho(caller.owner()).setJob(task.map(each -> Runs.jobOf(each.job())).orElse(0L));
@@ -83,8 +92,7 @@ public final class ReadRecorder implements AutoCloseable {
           deed.setMillis(System.currentTimeMillis()).setAnsweredAt(lastIndex.getAsLong()).build(),
           PATIENCE)) {
         recent.clear();
-        throw new RoostException(
-            ErrorCode.UNAVAILABLE, "The audit trail has fallen behind. Try again");
+        throw RoostException.heldBack("The audit trail has fallen behind. Try again");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
