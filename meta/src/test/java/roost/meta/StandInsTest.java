@@ -112,6 +112,25 @@ class StandInsTest {
   }
 
   @Test
+  void aStandInOnTheMachineOfAHolderThatComesBackGetsAnotherBesideIt() throws RoostException {
+    TestCluster three = new TestCluster(1, 2, 1);
+    three.start("r2w1");
+    load(three);
+    cluster.start("r1w3", "r1w2");
+    cluster.start("r1w4", "r1w2");
+    cluster.stop("r2w1", "r1w2");
+    cluster.run(REPAIR_SECONDS + 5);
+    assertThat(standIns()).containsAnyOf("r1w3", "r1w4");
+
+    cluster.start("r1w2");
+    cluster.start("r1w5");
+    cluster.start("r1w6");
+    cluster.run(REPAIR_SECONDS + 5);
+
+    assertThat(cluster.health().getUnderReplicated()).isZero();
+  }
+
+  @Test
   void blocksThatAStandInLeavesInOneRackAreCounted() throws RoostException {
     TestCluster three = new TestCluster(1, 2, 1);
     three.start("r2w1");

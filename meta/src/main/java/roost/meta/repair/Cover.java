@@ -82,10 +82,19 @@ final class Cover {
         .toList();
   }
 
+  /** One may have been chosen on the machine of a member that was away, and adds no copy now. */
   private boolean lacksStandIns(int part) {
+    List<String> machinesOfHolders =
+        group.getHoldersList().stream()
+            .filter(holder -> roster.isWhole(holder, group))
+            .map(holder -> round.topology.info(holder).getMachine())
+            .toList();
     return standInsOf(part).stream()
             .map(StandIn::getWorker)
             .filter(name -> isSound(name) || isExcused(name))
+            .map(name -> round.topology.info(name).getMachine())
+            .filter(machine -> !machinesOfHolders.contains(machine))
+            .distinct()
             .count()
         < absentHolders;
   }
