@@ -132,7 +132,9 @@ public final class Dispatcher {
     for (Job job : waiting) {
       for (TaskSet taskSet : job.tasks.sets) {
         boolean worthAsking =
-            !taskSet.backlog.isEmpty() && mayHaveRoom(job, taskSet, worker, shares);
+            !taskSet.backlog.isEmpty()
+                && job.crew.employs(worker)
+                && mayHaveRoom(job, taskSet, worker, shares);
         Task task = worthAsking ? choose(job, taskSet, worker, shares) : null;
         Lane lane = task == null ? null : laneFor(job, task, worker, shares);
         if (task != null && lane != null) {

@@ -9,6 +9,7 @@ import roost.scheduler.core.figures.Chronicle;
 import roost.scheduler.core.figures.CounterNames;
 import roost.scheduler.core.figures.Counters;
 import roost.scheduler.core.figures.Tally;
+import roost.scheduler.core.kept.FallbackTurns;
 import roost.scheduler.core.kept.FollowUp;
 import roost.scheduler.core.kept.KnownHomes;
 import roost.scheduler.core.kept.Ranges;
@@ -55,7 +56,7 @@ public final class Job {
   public final long id;
   public final Plan plan;
   public final Entitlement entitlement;
-  final Crew crew;
+  public final Crew crew;
   public final TaskTable tasks;
   public final Parts parts;
   public final Places places;
@@ -93,6 +94,7 @@ public final class Job {
       Roster roster,
       Workloads workloads,
       KnownHomes knownHomes,
+      FallbackTurns fallbackTurns,
       JobRecord record,
       Plan plan,
       Tally tally) {
@@ -129,7 +131,8 @@ public final class Job {
     parts = new Parts(tasks, crew, divisions, this.record);
     shuffle = new ShuffleTracker(context, roster, crew, tasks, this.record, plan);
     succession = new Succession(plan, tasks, shuffle.sources);
-    followUp = new FollowUp(record, plan, roster, crew, tasks, shuffle.kept, knownHomes);
+    followUp =
+        new FollowUp(record, plan, roster, crew, tasks, shuffle.kept, knownHomes, fallbackTurns);
     ranges = new Ranges(plan, record.getSpec(), tasks, shuffle.kept, followUp.sitsAtHome());
     space = new JobSpace(context, roster, this, record.getEarlierStages().getWrittenBytes());
     recorder = new Recorder(context, id, tasks, parts);
@@ -395,7 +398,7 @@ public final class Job {
         abandonBase("one of its kept partitions has grown crowded");
       } else if (needsBoundaries()) {
         ranges.glance();
-      } else if (partsDone() || shuffle.kept.trySettle()) {
+      } else if (partsDone() || (shuffle.kept.trySettle() && hasItsTurn())) {
         advancePastSample();
       }
       Supplier<Boundaries> boundaries =
@@ -410,6 +413,10 @@ public final class Job {
       recorder.proposeGeneration(generation);
     }
     recorder.flush(this::handover);
+  }
+
+  private boolean hasItsTurn() {
+    return followUp.mayGoOn(shuffle.isRecalling(), entitlement.rank, context.now());
   }
 
   private Handover handover(TaskResult result) {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import roost.scheduler.core.events.Action;
 import roost.scheduler.core.figures.Tally;
+import roost.scheduler.core.kept.FallbackTurns;
 import roost.scheduler.core.kept.KnownHomes;
 import roost.scheduler.core.tasks.Attempt;
 import roost.scheduler.core.tasks.Workloads;
@@ -49,6 +50,7 @@ public final class Jobs {
   private final Roster roster;
   private final Workloads workloads;
   private final KnownHomes knownHomes = new KnownHomes();
+  private final FallbackTurns fallbackTurns = new FallbackTurns();
   private final Arbiter arbiter;
   private final SortedMap<Long, Unplanned> unplanned = new TreeMap<>();
   private final SortedMap<Long, Job> planned = new TreeMap<>();
@@ -256,7 +258,8 @@ public final class Jobs {
   private void admit(long id, Plan plan, Consumer<Job> firstStep) {
     Unplanned early = Objects.requireNonNull(unplanned.remove(id));
     Tally tally = new Tally((context.now() - early.since) / 1e9, early.record.getProgress());
-    Job job = new Job(context, roster, workloads, knownHomes, early.record, plan, tally);
+    Job job =
+        new Job(context, roster, workloads, knownHomes, fallbackTurns, early.record, plan, tally);
     planned.put(id, job);
     firstStep.accept(job);
     for (Deferred deferred : early.deferred) {

@@ -55,6 +55,9 @@ final class Reports {
       return List.of("Workers are attaching to a new scheduler");
     }
     List<String> reasons = new ArrayList<>();
+    if (job.followUp.awaitsTurn()) {
+      reasons.add("Some kept input is lost. Another follow-up is mapping it again, and goes first");
+    }
     job.space.reasonToWait().map(Reports::line).ifPresent(reasons::add);
     for (TaskSet taskSet : job.tasks.sets) {
       int forSlots = 0;

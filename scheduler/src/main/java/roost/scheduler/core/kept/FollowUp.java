@@ -40,6 +40,7 @@ public final class FollowUp {
   private final Crew crew;
   private final KeptSurvey kept;
   private final KnownHomes knownHomes;
+  private final FallbackTurns turns;
 
   /** Empty for any other job. */
   private final SortedSet<Integer> partitions = new TreeSet<>();
@@ -47,6 +48,9 @@ public final class FollowUp {
   private final boolean keysTravel;
   private final KnownHomes.Base base;
   private boolean homesRemembered;
+  private boolean recalled;
+  private boolean fellBack;
+  private boolean hasTurn;
   private @Nullable Worker seatBeside;
 
   public FollowUp(
@@ -56,7 +60,10 @@ public final class FollowUp {
       Crew crew,
       TaskTable tasks,
       KeptSurvey kept,
-      KnownHomes knownHomes) {
+      KnownHomes knownHomes,
+      FallbackTurns turns) {
+    this.turns = turns;
+    fellBack = KeyRanges.isFollowUp(job.getSpec()) && job.getKeptInput().getAbandoned();
     this.knownHomes = knownHomes;
     id = job.getId();
     tableKey =
@@ -86,6 +93,7 @@ public final class FollowUp {
    * @param needsNoMaps whether the homes are taken to have all of its records
    */
   public void survey(boolean needsNoMaps) {
+    recalled = needsNoMaps && !partitions.isEmpty();
     Map<Integer, KnownHomes.Home> homes = knownHomes.of(base, partitions);
     if (needsNoMaps && !homes.isEmpty()) {
       kept.askHomes(homes);
@@ -106,6 +114,17 @@ public final class FollowUp {
       homesRemembered = true;
       knownHomes.remember(base, kept.surestHomes());
     }
+  }
+
+  /** False while it has to run maps after all, and another follow-up does so. */
+  public boolean mayGoOn(boolean needsNoMaps, int rank, long now) {
+    fellBack |= recalled && !needsNoMaps;
+    hasTurn = hasTurn || (fellBack && turns.tryTake(id, rank, now));
+    return !awaitsTurn();
+  }
+
+  public boolean awaitsTurn() {
+    return fellBack && !hasTurn;
   }
 
   /** Whether the job's check must wait to hear where the keys are. */
@@ -137,6 +156,11 @@ public final class FollowUp {
 
   /** Once the job has ended, or is planned again. */
   public void leave() {
+    turns.giveBack(id);
+    leaveSeat();
+  }
+
+  private void leaveSeat() {
     if (seatBeside != null) {
       seatBeside.seatedJobs.remove(id);
     }
@@ -148,7 +172,7 @@ public final class FollowUp {
 
   private Optional<Worker> takeSeatBeside(List<Worker> holders, Task check) {
     if (seatBeside == null || !isUsable(seatBeside) || !check.suits(seatBeside)) {
-      leave();
+      leaveSeat();
       seatBeside = warmestBeside(holders, check);
       if (seatBeside != null) {
         seatBeside.seatedJobs.add(id);

@@ -149,9 +149,20 @@ public final class KeptSurvey {
             .getShufflesList()
             .forEach(holding -> layouts.put(holding.getLayout().getId(), holding.getLayout()));
       }
-      answers.put(worker, KeptAnswers.withoutKeys(answer));
-      sourcesByGroup = null;
+      Set<Integer> groups = groupsOn(worker);
+      answers.put(worker, answer.getWithoutKeys() ? answer : KeptAnswers.withoutKeys(answer));
+      // After each loss all answer again, and mostly the same.
+      if (!groups.equals(groupsOn(worker))) {
+        sourcesByGroup = null;
+      }
     }
+  }
+
+  private Set<Integer> groupsOn(Worker worker) {
+    return holdingOf(worker)
+        .findFirst()
+        .map(holding -> holding.getInputBytesByGroupMap().keySet())
+        .orElse(Set.of());
   }
 
   public void forget(Worker worker) {

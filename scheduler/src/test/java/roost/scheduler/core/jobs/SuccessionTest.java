@@ -162,6 +162,26 @@ class SuccessionTest {
     assertThat(script.running(Phase.MAP)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followUpsThatMustMapAfterAllDoSoInTurns(boolean firstEnds) throws IOException {
+    id = 9;
+    fallBack();
+    JobRecord first = job;
+    id = Script.JOB;
+    fallBack();
+    assertThat(script.running(Phase.MAP)).isNotEmpty().allMatch(run -> run.id().getJob() == 9);
+    assertThat(script.ordersTo("b2")).noneMatch(order -> order.getSetup().getJob().getId() == id);
+    assertThat(requireNonNull(script.core.report(id)).getWaitingList())
+        .anyMatch(line -> line.contains("Another follow-up"));
+
+    if (firstEnds) {
+      script.on(new Event.JobChanged(first.toBuilder().setState(JobState.CANCELLED).build()));
+    }
+    script.pass(firstEnds ? Event.Tick.INTERVAL : Duration.ofMinutes(2));
+    assertThat(script.ordersTo("b2")).anyMatch(order -> order.getSetup().getJob().getId() == id);
+  }
+
   @Test
   void aFollowUpWithALargerTableThanItsKeysRunsWhollyOnAHolderOfTheTable() throws IOException {
     script.groups.put(3, List.of("b2"));
@@ -449,6 +469,21 @@ class SuccessionTest {
     submitFirstFollowUp();
     answering = List.of("a2");
     begin(followUp(), true);
+  }
+
+  private void fallBack() throws IOException {
+    submitAndCheck(followUp(), true);
+    while (!script.proposed.isEmpty()) {
+      job =
+          job.toBuilder()
+              .setBoundaries(script.proposed.remove().getSetBoundaries().getBoundaries())
+              .build();
+      script.on(new Event.Replied(id, Reply.newBuilder().setJob(job).build()));
+    }
+    PartitionsReady.Builder none = PartitionsReady.newBuilder().setJob(id).setDigest(DIGEST);
+    script.say("a2", WorkerEvent.newBuilder().setReady(none.setForgotten(true)));
+    WORKERS.forEach(worker -> answer(worker, WORKERS.indexOf(worker)));
+    script.pass(Event.Tick.INTERVAL);
   }
 
   private List<String> asked() {
