@@ -8,7 +8,7 @@ import roost.mount.fuse.Tree.Node;
 /** Reads a folder's entries by their places, and holds one page of them however many there are. */
 final class OpenFolder {
   /** An older page is fetched again, so that the kernel can keep its entries for a while. */
-  private static final long MOST_AGE_NANOS = Duration.ofMillis(500).toNanos();
+  static final long MOST_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final int BYTES_OF_A_USUAL_NAME = 128;
 
@@ -36,14 +36,15 @@ final class OpenFolder {
     if (place < firstPlace || place == 0) {
       firstPlace = 0;
       nameBefore = "";
-      fetch();
+      fetch(PageRoom.MOST_ENTRIES);
     }
     while (!page.entries.isEmpty()
         && (place >= firstPlace + page.entries.size() || (isOld() && place > firstPlace))) {
       int passed = (int) Math.min(place - firstPlace, page.entries.size());
       nameBefore = page.entries.get(passed - 1).name();
       firstPlace += passed;
-      fetch();
+      // A slow reader, as in a crowd, would see little of a full page before it is old.
+      fetch(2 * passed);
     }
     int start = (int) Math.min(place - firstPlace, page.entries.size());
     return new Page(page.entries.subList(start, page.entries.size()), page.askedNanos);
@@ -54,13 +55,13 @@ final class OpenFolder {
   }
 
   /** If it fails, the next call starts over. */
-  private void fetch() throws IOException {
+  private void fetch(int wanted) throws IOException {
     long place = firstPlace;
     firstPlace = Long.MAX_VALUE;
     long asked = System.nanoTime();
     close();
     long bytesOfAnEntry = Inodes.bytesOf(folder) + BYTES_OF_A_USUAL_NAME;
-    int entries = room.take(bytesOfAnEntry);
+    int entries = room.take(wanted, bytesOfAnEntry);
     heldBytes = entries * bytesOfAnEntry;
     page = new Page(tree.list(folder.path(), nameBefore, entries), asked);
     holdOnly(page.entries.stream().mapToLong(Inodes::bytesOf).sum());

@@ -20,8 +20,9 @@ final class PageRoom {
   }
 
   /** Takes room for a page, and returns for how many entries. */
-  synchronized int take(long bytesOfAnEntry) {
-    int entries = Math.clamp(freeBytes / SHARES / bytesOfAnEntry, FEWEST_ENTRIES, MOST_ENTRIES);
+  synchronized int take(int wanted, long bytesOfAnEntry) {
+    long fitting = Math.min(wanted, freeBytes / SHARES / bytesOfAnEntry);
+    int entries = Math.clamp(fitting, FEWEST_ENTRIES, MOST_ENTRIES);
     freeBytes -= entries * bytesOfAnEntry;
     return entries;
   }

@@ -3,6 +3,7 @@ package roost.mount.fuse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,14 @@ class OpenFolderTest {
 
     crowd.forEach(OpenFolder::close);
     assertThat(open().from(0).entries()).hasSize(PageRoom.MOST_ENTRIES);
+  }
+
+  @Test
+  void aSlowReaderIsFetchedLittleMoreThanItTakes() throws Exception {
+    OpenFolder folder = open();
+    assertThat(folder.from(0).entries()).hasSize(PageRoom.MOST_ENTRIES);
+    Thread.sleep(Duration.ofNanos(OpenFolder.MOST_AGE_NANOS).plusMillis(1));
+    assertThat(folder.from(100).entries()).isEqualTo(FILES.subList(100, 300));
   }
 
   private OpenFolder open() throws IOException {
