@@ -138,6 +138,9 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Pipelines](stream-stages.md) | Check each stage of a plain pipeline, and refuse others | Stands |
 | [Whether a run of `each` was whole](whole-runs.md) | How `each` knows that a run was neither cut short nor out of room | Stands |
 | [A night that keeps no state](night-without-state.md) | It asks the cluster what is missing, and records its end as a job | Stands |
+| [One account of a runner's heap](heap-account.md) | A job reserves the least that it needs, and fits the rest to what is free | Stands |
+| [One verdict on each worker in a job](one-verdict.md) | One guard, cap and back-off, with evidence of starved cores and slow pulls | Stands |
+| [Knowing the versions of a job's programs](versions-of-programs.md) | How `each --resume` knows that its programs are the same | Stands |
 
 ## Storing files
 
@@ -211,6 +214,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Outages and maintenance](outages-and-maintenance.md) | Excuse a silent rack for a minute, and restart machines in waves | Stands |
 | [Watching a cluster](watching.md) | Timelines live in the log, and the page is a client | Stands |
 | [Bounded calls](bounded-calls.md) | A lane for each node and method, with turns that lapse | Stands |
+| [Limits of servers and writers](limits-of-servers-and-writers.md) | Pages, lobbies and reports are shared, each with a bound | Stands |
 
 ## Rights, removal and security
 
@@ -274,6 +278,7 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [Promises restored](promises-restored.md) | What a shorter manual had dropped | A record |
 | [Limits of imports, S3 and the trash that stay](limits-of-the-doors.md) | What was weighed, and not built | Stands |
 | [The testers of the first fixes in format 8](testers-of-format-8.md) | What they left open, with causes | A record |
+| [Faults under load](faults-under-load.md) | Why six faults missed their limits on saturated cores | Stands |
 
 ## Measurements
 
@@ -298,3 +303,4 @@ Programs in `bench/` that older entries name, other than `bench/run`, are in rel
 | [The cost of fixes](cost-of-fixes.md) | What the fixes after `3ae707c4` cost | A record |
 | [Today's figures](final-figures.md) | How the performance page's were taken | A record |
 | [Earlier figures](earlier-figures.md) | The performance page of earlier versions | A record |
+| [The limits, on 600 workers](limits-on-600-workers.md) | Deaths and a starved machine beside analysts and ten other jobs | Stands |

@@ -118,6 +118,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Variants of a group with wild values were too bold with very few or very many carriers](wild-groups-with-few-or-many-carriers.md)
 - [A wild value at a cluster's edge escaped its pool](wild-value-at-a-clusters-edge.md)
 - [A small ancestry's own variants got a wrong Z and SE](private-variant-wrong-z.md)
+- [Additive rows on X were too bold without a covariate for the sex](additive-x-too-bold.md)
+- [Tiny batches that list only what they carry made hits](tiny-batches-make-hits.md)
+- [Wild values without peers were too bold](wild-values-without-peers.md)
 
 ## Gene tests
 
@@ -144,6 +147,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A kit of another ancestry lost true genes](kit-of-another-ancestry-loses-genes.md)
 - [Gaps in a substudy made gene hits](gaps-in-a-substudy-make-gene-hits.md)
 - [The table's order changed SKAT](table-order-changes-skat.md)
+- [A batch that lacked one ancestry's variants made gene hits](batch-lacks-one-ancestrys-variants.md)
 
 ## Models
 
@@ -194,6 +198,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A refused, unfinished or late night raised no alert](bad-night-raises-no-alert.md)
 - [`--against` called unchanged loci gone](loci-gone-under-max-p.md)
 - [`results --id` missed a name beside a comma](id-misses-name-beside-comma.md)
+- [Scans that were admitted crashed their runners](admitted-scans-crash-runners.md)
 
 ## Shell commands and text input
 
@@ -238,6 +243,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Unused kept output kept a job's reference out](kept-blocks-reference.md)
 - [`mend-kept` paged for the night, failed, or never ran](mending-pages-fails-or-is-forgotten.md)
 - [Kept files seemed to outlast a purge](kept-files-after-a-purge.md)
+- [Every follow-up asked every worker](follow-ups-ask-everyone.md)
+- [After a death, follow-ups fell back on maps together](follow-ups-fall-back-together.md)
+- [A worker that had left for good excused every short mirror](old-loss-excuses-mirrors.md)
 
 ## Jobs and runners
 
@@ -275,6 +283,13 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A job waited for ever for partitions that were ready](home-never-said-ready.md)
 - [Four kills by the kernel failed a sound job](killed-runner-costs-a-try.md)
 - [A worker's stop could overtake the removal of an ended job's map output](stop-overtakes-removal.md)
+- [Kills on one machine could fail a job](kills-on-one-machine-fail-a-job.md)
+- [With 1,000 jobs, `job list` and the metrics didn't answer](many-jobs-stall-job-list.md)
+- [Pieces that waited their turn were divided](pieces-divided-for-their-turns.md)
+- [One quiet worker stopped backups everywhere](quiet-worker-stops-backups.md)
+- [Refills went back to a sick machine](refills-return-to-a-sick-machine.md)
+- [A home with starved cores or a congested link held a job until it died](starved-home.md)
+- [Waiting follow-ups swamped the scheduler](waiting-jobs-swamp-the-scheduler.md)
 
 ## Full disks and early purges
 
@@ -323,6 +338,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [What a moved shuffle left behind took room and time](leftovers-of-a-moved-shuffle.md)
 - [Workers on one host counted as having the same disks](own-disks-counted-as-shared.md)
 - [Writes were refused while only the trash filled the disks](removed-snapshot-never-gives-way.md)
+- [A hopeless job kept the disks full for 15 minutes](hopeless-job-waits-for-room-that-came.md)
 
 ## Writing, reading and importing files
 
@@ -377,6 +393,10 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [An index from S3 looked older than its file](s3-index-older-than-its-file.md)
 - [`import` saved a stalled `scp`, and looking for one failed other writers](import-misses-hidden-writers.md)
 - [An older file of equal size and time could take a source's place unnoticed](swapped-file-is-missed.md)
+- [An outage made an import leave old bytes in the cohort](import-gives-up-comparing.md)
+- [One interrupted close failed the others of its command](interrupt-failed-joined-closes.md)
+- [Hundreds of large writes used up a client's memory](many-writes-use-up-memory.md)
+- [Second tries swamped a hot block's holders](second-tries-swamp-a-hot-block.md)
 
 ## S3 and Hadoop
 
@@ -400,6 +420,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`distcp -update` kept a changed file that ends with its own CRC32C](distcp-trusts-a-crc.md)
 - [A large Hadoop write to a taken name failed with Roost's own exception](hadoop-write-error-untyped.md)
 - [Two machines behind one proxy refused each other's S3 writes](s3-proxy-joins-machines.md)
+- [A crowd's MD5s held up the S3 endpoint after the crowd had gone](s3-md5-crowd.md)
 
 ## Repair and draining
 
@@ -443,6 +464,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Stand-ins left blocks in one rack, and were replaced during their maintenance](stand-ins-in-one-rack.md)
 - [The leader dismissed a restarted stand-in that had the only copy](restarted-stand-in-dismissed.md)
 - [The new count of copies stalled two repairs and a drain](what-the-gate-broke.md)
+- [A drain waited for a holder that was cut off, and kept a missing block to itself](drain-beside-a-cut-off-holder.md)
+- [Repair stood still on busy workers](repair-stood-still.md)
+- [A stand-in on a holder's machine counted as a third copy's keeper](stand-in-beside-a-holder.md)
 
 ## Failing disks
 
@@ -470,6 +494,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [All writes failed beside one slow worker and one without inodes](slow-worker-shunned-though-needed.md)
 - [Each restart sent the scrubber back to its first block](scrubber-forgot-its-place.md)
 - [One bad sector stopped a repair, a scrubber or a whole disk](one-bad-sector.md)
+- [One bad sector kept several purged files on a disk](bad-sector-kept-purged-files.md)
+- [A metadata node with a bad sector started again, and exited at the next read of it](bad-sector-restarted-meta.md)
 
 ## The network
 
@@ -488,6 +514,12 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A burst of calls hung a client for good](burst-hangs-client.md)
 - [A rack's excuse outlasted its outage, and a large commit hid an outage](outage-verdicts.md)
 - [Two partial cuts stopped all writes](cut-stopped-all-writes.md)
+- [A collection on a starved core passed for a death](collection-passed-for-death.md)
+- [Crowds could take the connections that nodes and the admin need](crowds-take-nodes-connections.md)
+- [A job took a full link for a cut](full-link-taken-for-cut.md)
+- [A slow handshake passed for a hung disk](handshake-taken-for-hung-disk.md)
+- [One cut cost a call one time-out after another](one-cut-many-timeouts.md)
+- [A leader whose replies were lost held calls for 19 s](trial-paid-each-round-trip.md)
 
 ## Metadata nodes
 
@@ -519,6 +551,12 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Two replacements of an empty file stopped all metadata nodes](two-markers-stop-metadata.md)
 - [Idle clients locked out the admin](idle-clients-lock-out-admin.md)
 - [Long listings stalled all other requests](long-listings-take-all-cores.md)
+- [An idle client's first call waited for a leader that had long been dead](idle-client-waits-for-a-dead-leader.md)
+- [A new leader sent its callers to other members while it waited for reports](listening-leader-sent-callers-away.md)
+- [Hundreds of long listings failed, and slow ones filled a node's heap](long-listings-fail-or-fill-the-heap.md)
+- [All reads fled to a new leader](reads-flee-to-a-new-leader.md)
+- [The leader hid its background work's refusals](refused-chores-were-hidden.md)
+- [Calls that waited in line failed at short failovers](waiting-calls-failed-at-failovers.md)
 
 ## Recoveries and restores
 
@@ -566,6 +604,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A restore revived a rotated credential, and a recovery a revoked share](restore-revives-rotation.md)
 - [After a restore, a purge could not be repeated](purge-not-repeatable.md)
 - [A restore brought back a maintenance that had ended](restore-revives-maintenance.md)
+- [Lost changes went unnoticed while their witnesses were away](absent-witnesses.md)
 
 ## Purges and the trash
 
@@ -597,6 +636,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [What a failed move had written escaped a purge](failed-move-escapes-purge.md)
 - [An import could follow the purge of a large folder before its marks](large-purge-marks-late.md)
 - [`restore` brought back an older removal, or only some keys](restore-takes-older-removal.md)
+- [`restore` brought back an older version in a large trash](restore-behind-many-removals.md)
 
 ## Rights, quotas and confinement
 
@@ -639,6 +679,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [A stalled worker failed a scan that fits its quota twice over](fragments-fail-a-job-for-quota.md)
 - [A job read a lost disk that was mounted while it ran](lost-disk-opens-when-mounted.md)
 - [A reader that kept retrying kept a revoked file's pages](retrying-reader-keeps-pages.md)
+- [A hung share on the workers failed jobs that never used it](hung-share-stops-runners.md)
+- [`roost quota` left out an owner who had only unfinished uploads](quota-omitted-uploaders.md)
 
 ## The audit trail
 
@@ -653,6 +695,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [The audit trail reported reads that had not happened](audit-claims-unread-files.md)
 - [The trail had writes, purges and jobs that nobody did](audit-records-what-nobody-did.md)
 - [Tries with a withdrawn or replaced credential left no trace](ended-credentials-unaudited.md)
+- [Closes at the same time were missing from the audit trail](joint-closes-not-audited.md)
+- [An audit trail that was behind failed reads, and denied changes that had been made](lagging-trail-failed-calls.md)
 
 ## Upgrades, status and the manual
 
@@ -673,6 +717,8 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [On shared machines, a roll ended another's maintenance, and could not go back](roll-on-shared-machines.md)
 - [`upgrade finish` took away a share](finish-revokes-a-later-share.md)
 - [A first night that died raised no alert](first-night-dies-without-alert.md)
+- [After an outage, a night told old loci as new](night-skips-an-earlier-night.md)
+- [A roll stopped two metadata nodes at once](roll-takes-a-slow-node-for-restarted.md)
 
 ## Analysts' tools
 
@@ -694,3 +740,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`each` saved the file of a process that was killed, or had detached itself](each-misses-orphans.md)
 - [`each --resume` kept the runs of a program's old version](resume-misses-joined-paths.md)
 - [A killed `roost mount` sometimes left a dead mount](killed-mount-stays.md)
+- [`each` failed a run whose script had ended a slow helper](each-blames-a-slow-helper.md)
+- [`each` saved the cut file of an orphan that crashed, or that an outsider stopped](each-saves-stopped-orphan.md)
+- [`each` called a disk full because of what passed through a pipe](each-sees-full-disk-in-a-pipe.md)
+- [A crowd of listings killed the mount](mount-dies-of-listings.md)
+- [Ending an old mount command removed the new mount](old-mount-removes-new-one.md)
+- [The search for programs failed sound jobs of `each`, and missed programs](search-for-programs.md)
