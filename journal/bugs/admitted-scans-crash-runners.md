@@ -1,6 +1,6 @@
 # Scans that were admitted crashed their runners
 
-**Found by** three independent testers (models), as leads. The crashes of gene tests and fits showed in the builder's sweep.
+**Found by** three independent testers (models), as leads. The crashes of gene tests and fits showed in a sweep of sizes.
 
 **How it showed.** With `--memory 1g`, a scan of dosages for 160,000 samples and 34 phenotypes failed with `OutOfMemoryError` after 199 s. Wide scans that shared a runner crashed it over a dozen times.
 

@@ -8,4 +8,4 @@ The manual admitted it: 16 signals to one task's runners failed its job, [wherev
 
 **Test.** `JobCourseTest.killsOnTwoMachinesNeverFailAJob`. It was not tried on a real cluster.
 
-**Cost.** A task that kills itself is retried, with pauses, for as long as only two machines can run it. The job's status shows the last failure.
+**My first version** retried a task that kills itself for as long as only two machines took work, as a reader saw. Signals now also cost tries once every machine in service has had its six. `aTaskThatKillsItselfFailsItsJobAlsoWhileOnlyTwoMachinesTakeWork` failed before.

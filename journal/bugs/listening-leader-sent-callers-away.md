@@ -1,6 +1,6 @@
 # A new leader sent its callers to other members while it waited for reports
 
-**Found by** a builder (a model), who read the code after a run on 600 workers. There, closes waited 10 seconds after a new leader had come.
+**Found by** a model that read the code after a run on 600 workers. There, closes waited 10 seconds after a new leader had come.
 
 **Cause.** "Still waiting to hear from the workers" had the form of a follower's refusal. So a worker whose write got it forgot who leads, for all its calls. Its reports, which the leader was waiting for, then went to followers, at the price of new handshakes.
 

@@ -113,7 +113,7 @@ class DrawnStudiesTest extends ScanFixture {
             false,
             false,
             level,
-            true,
+            level > 0,
             0,
             Linkage.NONE,
             40,

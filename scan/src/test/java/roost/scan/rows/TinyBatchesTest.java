@@ -24,13 +24,14 @@ class TinyBatchesTest {
 
   @TempDir Path folder;
 
-  /** The last variant has an effect, and the others have none. */
-  private List<Row> rows(boolean isDisease, double ofPairs, double frequency) throws IOException {
+  private void addBatches() {
     cohort.batches(
         IntStream.iterate(2, end -> end <= SAMPLES, end -> end + (end < PAIRED ? 2 : 7)).toArray());
-    for (int left = NULLS; left >= 0; left--) {
-      double own = left == 0 ? 0.05 : frequency;
-      cohort.variant(_ -> cohort.call(own));
+  }
+
+  private void addVariants(int count, double frequency) {
+    for (int left = count; left > 0; left--) {
+      cohort.variant(_ -> cohort.call(frequency));
       double[] g = cohort.variants.getLast();
       List<int[]> listing =
           cohort.batches.stream()
@@ -38,6 +39,13 @@ class TinyBatchesTest {
               .toList();
       cohort.batchesOf.set(cohort.batchesOf.size() - 1, listing);
     }
+  }
+
+  /** The last variant has an effect, and the others have none. */
+  private List<Row> rows(boolean isDisease, double ofPairs, double frequency) throws IOException {
+    addBatches();
+    addVariants(NULLS, frequency);
+    addVariants(1, 0.05);
     double[] cause = cohort.variants.getLast();
     IntToDoubleFunction mean = i -> (i < PAIRED ? ofPairs : 0) + 2 * cause[i];
     cohort.phenotype(
@@ -60,6 +68,16 @@ class TinyBatchesTest {
   void nullVariantsKeepTheirLevel(boolean isDisease, double ofPairs, double frequency)
       throws IOException {
     assertSound(rows(isDisease, ofPairs, frequency));
+  }
+
+  @Test
+  void soTheyDoWithNoTrueEffectBesideThem() throws IOException {
+    cohort.phenotype("Y", i -> cohort.random.nextGaussian() + (i < PAIRED ? 1 : 0));
+    addBatches();
+    addVariants(NULLS, 0.02);
+
+    List<Row> rows = new Reduction(cohort, folder).run().rows("Y");
+    assertThat(Levels.excess(rows.stream().map(Row::log10P).toList())).isEmpty();
   }
 
   @Test

@@ -116,11 +116,16 @@ final class Outcomes {
     job.crew.inService().stream()
         .filter(worker -> worker.info().getMachine().equals(machine))
         .forEach(worker -> task.avoided.add(worker.name()));
-    return task.signals.merge(machine, 1, Integer::sum) > MOST_SIGNALS_COUNTED_ON_A_MACHINE
-        || task.signals.values().stream()
-                .mapToInt(count -> Math.min(count, MOST_SIGNALS_COUNTED_ON_A_MACHINE))
-                .sum()
-            <= MOST_EXCUSED_SIGNALS;
+    if (task.signals.merge(machine, 1, Integer::sum) > MOST_SIGNALS_COUNTED_ON_A_MACHINE) {
+      // This machine is to blame only while another may do better.
+      return job.crew.inService().stream()
+          .map(worker -> task.signals.getOrDefault(worker.info().getMachine(), 0))
+          .anyMatch(signals -> signals < MOST_SIGNALS_COUNTED_ON_A_MACHINE);
+    }
+    return task.signals.values().stream()
+            .mapToInt(count -> Math.min(count, MOST_SIGNALS_COUNTED_ON_A_MACHINE))
+            .sum()
+        <= MOST_EXCUSED_SIGNALS;
   }
 
   private static void failed(Jobs jobs, Job job, Attempt attempt, AttemptEnded ended, long now) {

@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import roost.scheduler.Inputs;
 import roost.scheduler.core.Script;
@@ -26,6 +27,7 @@ import roost.wire.proto.AttemptEnded;
 import roost.wire.proto.AttemptFailure;
 import roost.wire.proto.AttemptFailure.Blame;
 import roost.wire.proto.Boundaries;
+import roost.wire.proto.Command;
 import roost.wire.proto.Counter;
 import roost.wire.proto.EndJob;
 import roost.wire.proto.ErrorCode;
@@ -232,6 +234,21 @@ class JobCourseTest {
 
     assertThat(tried).hasSize(16).contains("b2");
     assertThat(script.proposed.remove().getEndJob().getState()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void aTaskThatKillsItselfFailsItsJobAlsoWhileOnlyTwoMachinesTakeWork() {
+    script.on(new Event.Draining(Set.of("b1", "b2")));
+    script.submit(spec().setMaps(1));
+    AttemptFailure.Builder killed = AttemptFailure.newBuilder().setSignalled(true);
+    for (int seconds = 0; seconds < 3600 && script.proposed.isEmpty(); seconds++) {
+      script
+          .running(MAP)
+          .forEach(run -> script.end(run, AttemptEnded.newBuilder().setFailure(killed)));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.proposed).singleElement().matches(Command::hasEndJob);
   }
 
   @Test
