@@ -599,3 +599,51 @@ Each reader was a model that had written none of these, and read them without ru
 | `CalibrationSweepTest`, `ModelSweepTest`, `GeneInvarianceTest` | **New cases were changed after they had failed.** The first no longer takes a group whose mean no term fits. The second holds inflation in sibships of 25 to a third of the plain scan's. The third's precondition went from 0.01 to 0.05 | Not read |
 
 `StoredClusterTest` and `CohortSpellingsTest` failed when linear rows' sums moved to floats, by the sixth digit. They are unchanged: short lists went back to doubles.
+
+## The third reading
+
+A model that had changed none of these read them, and ran those that it mended.
+
+| Test | Verdict |
+|---|---|
+| `Reduction` | **Strict again.** Its rows take the conditional step, as a scan's do. Only the random designs that the plain model's oracle judges leave it out, in `RandomDesignsTest` and `TiersTest.check`: with it, two designs of 100 samples rightly differ |
+| `BackupTest`, workers that miss the resume | The old assertion is wrong now: the late workers come back as stand-ins, and need not become holders. **As strict again:** the file must end with exactly three holders, and be read after the other late workers are killed |
+| `ReuseTest.nothingStays...` | **Strict again:** no kept file under any name may hold the purged variant |
+| `LauncherTest` of `each` | **Strict again:** all four runs must not have been cut short |
+| `BucketImportTest`, a folder | **Strict again:** all five files' bytes are compared |
+| `LargeFamiliesTest` | **The true effect is back,** within the old 0.1, as the mean of eight draws |
+| `HiddenWritersTest` (7a6cc3d7) | **Was looser:** it skipped whenever the product missed the writer. It now skips only on overlayfs |
+| `writes.py` (7a6cc3d7) | As strict. Two copies begin together, so the workers are paused half as long. No assertion changed |
+| `CohortSpellingsTest` | The old comparison is wrong now. A gap counts as what its own batch's calls predict, so one file and many batches must differ. Counts are still compared with the one file, and statistics to the same digits with plain files of the same batches |
+| `GeneKitsTest.soAreThoseWithPredictions` | As strict. The reference's predictions lack a shift that its SITE covariate takes up exactly, so the fit and the bounds are the same. The tested scan's input is unchanged |
+| `AccuracySweepTest` | The old one is wrong for rows in small levels, which follow the conditional test |
+| `S3WritesTest`'s race, `AccessTest`'s purge | Already mended: the first needs a put and a delete that succeed, and the second looks for the file |
+
+It did not read `ChangedTableTest`, `RandomDesignsTest`'s range, `SpaceTest`, the two models of rights, `EachTest`, `ConfinementTest` or the fault runner's limits.
+
+## With the fixes at the limits
+
+The reader was a model that had written none of these, and read them without running them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DrawnStudiesTest`, a batch that lacks an ancestry's variants | The known bug passes, with two more designs | **Not the same study.** `crossed` is now true, which shifts all later draws. The old draw has been put back, and passes |
+| `DrawnStudiesTest`, a merged file | The known bug passes, with two more designs | As strict. The first design is the old one |
+| `TinyBatchesTest` | The known bug passes. It gains a disease and a true hit | More cases, but **other draws,** and the true effect dilutes the batches' shift. The old case has been put back, and passes |
+| `ModelSweepTest`, `WildGroupsTest` | Three known bugs pass | As strict, with the same seeds |
+| `roost verify`, `BiobankTest` | A `SKEWED` P is bounded where the spread grows | Stricter there, and the old test demanded the gap. **Looser in two places:** a score of 0.8 for over 64 carriers that gather, which a right row showed, and no bound for few carriers that gather with all residuals over 5 SD, which follows the scan's new rule |
+| `ExactFitsTest.fit` | The fit in doubles must be at a peak too | Stricter |
+| `WhoIsWhoTest` | Batches have their own calls. `south P3` with `south P4` became two families. The known bug demands a refusal | As strict. The old `--keep` is now refused by design, and another test demands that. With both names listed, both runs must go |
+| `InstalledProgramsTest` | A shipped `run.sh` that nothing names is now searched | The old one demanded the bug. The same is still demanded of a file that is no code |
+| `ReservationsTest` | `noOtherJobLosesItsWork` and a known bug became three tests | The old two contradicted each other. Stricter: no other job ends, and the job fails in the end |
+| `KeptMapsTest`, a short mirror | Four cases for two | The old one demanded the bug. The assertions are the same, but `b2` has half the bytes in the cases with a death, and a worker that had nothing still excuses a mirror if it dies during the job |
+| `Reduction` | Checks only the covariates' memory, and takes the conditional step | Its rows are stricter. The refusal is tested in `ScanMemoryTest` |
+| `RandomDesignsTest`, `TiersTest`, `SmallLevelsTest` | Follow that default | As strict. Each keeps its setting |
+| `ImporterTest.beforeFormat8...` | A second file | As strict. An emptied source now fails by design |
+| `NightScriptTest` | Demands exit code 1, and spells a folder oddly | Stricter |
+| `GivingUpCopiesTest`, a cut-off holder | Holds copying back | As strict, with the same assertions |
+| `HiddenWritersTest`, `LauncherTest`, `BackupTest`, `BucketImportTest`, `ReuseTest`, `MissingPartTest`, `ScanMemoryTest` | More assertions, or a narrower skip | Stricter |
+| `RepairSlotsTest`, `TurnstileTest`, `ListingTurnsTest`, `PlacesTest`, `ScanCheckerTest`, `PassesTest`, `ResidentsTest`, `SuccessionTest`, `SlowWorkersTest`, the runner's tests | New signatures, or shared set-up | As strict |
+| The client's `FakeMeta` and `FakeWorker`, the scheduler's simulation | A log index, plain connections, hooks, and pulls that take time | As strict. The hooks and the pulls are off unless a test asks |
+| The fault runner | Three more faults | The older ones keep their limits, order and draws. The new ones end each round |
+| The benchmark's bystander | Sizes are spread evenly, not drawn | Its checks are the same. Earlier figures are not comparable |

@@ -13,4 +13,4 @@
 
 **Tests.** In `WriteTest`: `afterOneBrokenPipelineItLeavesTheNextOnTheLeadersWord`, `aSmallFileLeavesAnOwnWorkerWhoseEveryPipelineStalls` and `triesNoRackMateThatFellSilentWithTheHead`. `ReadTest.doesNotWaitForASilentHolderOnceTheGroupHasMoved`.
 
-**Cost.** For 15 s after a break, a writer with a slow session asks for the list of workers twice a second, or less often on a large cluster. It may leave one session that would have worked. A slow small write may lie on other workers than the client's own.
+**Cost.** For 15 s after a break, a writer with a slow session asks for the list of workers twice a second, or less often on a large cluster. It may leave one session that would have worked. While no rack reaches another, a write now uses up its eleven tries sooner: two long ones failed so in the fault `long-stall`. A slow small write may lie on other workers than the client's own.
