@@ -29,7 +29,7 @@ A plate that was run again has the names of a second clinic, and one person on t
 | Compare each parted pair alone | A small region says too little of one pair, and strangers who share both haplotypes look alike |
 | **Compare all namesakes of two files together** | An IID names a person across two files or it doesn't. Ten pairs at five variants settle it |
 
-By arithmetic, where either of two strangers has the rarer allele they differ at least twice as often as they agree, and siblings 1.3 times. A group must differ at four more calls than it agrees at. Anything less is refused, so too few variants cost a refusal and never a wrong file.
+By arithmetic, where either of two strangers has the rarer allele they differ at least twice as often as they agree, and siblings 1.3 times. A group must differ at four more calls than it agrees at. Anything less is refused, so too few variants cost a refusal. Only common variants count, since [errors outnumber a rare one's carriers](bugs/genotypes-writes-withdrawn-at-rare-variants.md).
 
 **A wrong guess** was that the calls can replace the older refusals too. A tester's script then wrote a withdrawn person, since her second sample had other calls, as after a mix-up. So a `--remove` of one of a few namesakes stays refused.
 

@@ -288,6 +288,57 @@ class WhoIsWhoTest extends ScanFixture {
     assertRefused("second run");
   }
 
+  /** The last twelve of the batch are four trios. */
+  private static List<String> besideTrios(String plate, String between) {
+    return numbered(
+        i -> i <= 8 ? plate + between + "P" + i : plate + "F" + i / 3 + between + (1 + i % 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" ", "_"})
+  void triosInHerFileHideNoSecondRun(String between) throws IOException {
+    batch("a", 100, besideTrios("plate1", between));
+    runAgain(besideTrios("plate2", between));
+    remove("plate1 P3");
+    assertRefused("plate2" + between + "P3'", "second run");
+    remove("plate1F3 2");
+    assertThat(written()).hasSize(2 * PEOPLE - 1);
+  }
+
+  @Test
+  void norDoTheyMakeTwoPeopleOfHer() throws IOException {
+    batch("a", 100, besideTrios("plate1", " "));
+    runAgain(numbered(i -> "plate2 " + (i == 3 ? "P" : "Q") + i));
+    remove("plate1 P3");
+    assertThat(written()).hasSize(2 * PEOPLE - 2).noneMatch(name -> name.endsWith("P3"));
+  }
+
+  /** Nobody carries these variants, but each run has false heterozygotes, perhaps by turns. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "10, 2"})
+  void errorsAtRareVariantsMakeNoStrangers(int errors, int turns) throws IOException {
+    for (int run = 0; run < 2; run++) {
+      List<String> records = new ArrayList<>();
+      for (int at = 0; at < VARIANTS; at++) {
+        int first = (at + 5 * run) % (PEOPLE - errors);
+        String wrong = (at % turns == run % turns ? "1" : "0").repeat(errors);
+        String calls = "0".repeat(first) + wrong + "0".repeat(PEOPLE - first - errors);
+        records.add(recordOf(new Marker("1", 100 + at, ".", "A", "C", calls)));
+      }
+      String names = String.join(" ", named("plate" + run + "_P#"));
+      file(run + ".vcf", vcf(names, records.toArray(String[]::new)));
+    }
+    remove("plate1 P3");
+    assertRefused("'plate0_P3'", "choose more variants", "common");
+  }
+
+  @Test
+  void aClinicIsSizedByAllItsLinesThoughOnlyOneNamesASample() throws IOException {
+    batch("a", 100, named("P#"));
+    keep(numbered(i -> i < 5 ? "0 P" + i : "south P" + (15 + i)));
+    assertRefused("/consents, line 5", "may be a namesake");
+  }
+
   @Test
   void aKeepMayNotPartSomeoneWhoIsOnTwoPlatesEither() throws IOException {
     batch("a", 100, named("plate1_P#"));

@@ -9,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
@@ -61,6 +62,9 @@ final class ListedSamples {
 
   /** The lines of --keep whose FID can't be compared, since their sample has none. */
   private final List<Guess> unchecked = new ArrayList<>();
+
+  /** The IIDs that --keep has under each FID, whether any sample has them or not. */
+  private final Map<String, Set<String>> keptByFid = new HashMap<>();
 
   private int unknown;
   private @Nullable String firstUnknown;
@@ -115,7 +119,9 @@ final class ListedSamples {
     IntSummaryStatistics sizes =
         rowsByFid.values().stream().mapToInt(Set::size).summaryStatistics();
     boolean repeats = sizes.getSum() > unchecked.stream().mapToInt(Guess::row).distinct().count();
-    boolean ofClinics = sizes.getMax() > Math.max(1, sizes.getSum() / MOST_CLINICS);
+    boolean ofClinics =
+        isTooLargeForAFamily(sizes.getMax(), sizes.getSum())
+            || keptByFid.values().stream().anyMatch(own -> isTooLargeForAFamily(own.size(), lines));
     for (Guess guess : unchecked) {
       String id = ids.id(guess.row());
       String iid = SampleName.withoutFiller(id);
@@ -127,6 +133,10 @@ final class ListedSamples {
                 .formatted(Spelling.shown(guess.family()), Spelling.shown(id)));
       }
     }
+  }
+
+  private static boolean isTooLargeForAFamily(int members, long all) {
+    return members > Math.max(1, all / MOST_CLINICS);
   }
 
   /** Those above the first row, which a table's reader drops. */
@@ -258,6 +268,9 @@ final class ListedSamples {
   private int rowOfPair(String family, String id, long line) throws BadInputException {
     if (!trustsFids) {
       listedFids.add(family);
+    }
+    if (keeps && !hasTable && !SampleName.isFiller(family, id)) {
+      keptByFid.computeIfAbsent(family, _ -> new HashSet<>()).add(id);
     }
     int row = ids.rowOfListed(family, id);
     String joined = new SampleName(family, id).joined();

@@ -1,7 +1,9 @@
 package roost.scan.joined;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,26 +53,41 @@ final class Families {
 
   Families(List<Listed> lists) {
     this.lists = lists;
-    boolean[] numbered = new boolean[lists.size()];
+    List<Set<String>> numbering = new ArrayList<>();
     for (int list = 0; list < lists.size(); list++) {
       Set<String> ids = new HashSet<>();
+      Set<String> repeated = new HashSet<>();
       for (SampleName name : lists.get(list).names()) {
         if (!ids.add(name.id())) {
-          surelyShared.add(name.id());
+          repeated.add(name.id());
         }
         if (!SampleName.isFiller(name.family(), name.id())) {
           real.add(name.family());
         }
       }
       int size = lists.get(list).names().size();
-      numbered[list] = SampleName.areNumberedInFamilies(size - ids.size(), size);
+      surelyShared.addAll(repeated);
+      boolean numbered = SampleName.areNumberedInFamilies(size - ids.size(), size);
+      numbering.add(numbered ? fidsOf(repeated, lists.get(list)) : Set.of());
     }
-    findNamesakes(numbered);
+    findNamesakes(numbering);
     shared.addAll(surelyShared);
     unsure.keySet().removeAll(shared);
   }
 
-  private void findNamesakes(boolean[] numbered) {
+  private static Set<String> fidsOf(Set<String> iids, Listed list) {
+    return list.names().stream()
+        .filter(name -> iids.contains(name.id()))
+        .map(Families::fidOf)
+        .collect(toSet());
+  }
+
+  private static String fidOf(SampleName name) {
+    return Objects.requireNonNullElse(name.family(), "0");
+  }
+
+  /** Takes each list's FIDs that number their members. A plate in the same list does not. */
+  private void findNamesakes(List<Set<String>> numbering) {
     Map<String, Place> firsts = new HashMap<>();
     for (int list = 0; list < lists.size(); list++) {
       Map<Integer, Kind> kinds = new HashMap<>();
@@ -80,7 +97,8 @@ final class Families {
         if (first == null || first.name().equals(name) || surelyShared.contains(name.id())) {
           continue;
         }
-        if (numbered[list] || numbered[first.list()]) {
+        if (numbering.get(list).contains(fidOf(name))
+            || numbering.get(first.list()).contains(fidOf(first.name()))) {
           surelyShared.add(name.id());
           continue;
         }

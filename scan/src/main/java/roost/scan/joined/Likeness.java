@@ -2,6 +2,7 @@ package roost.scan.joined;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import roost.api.BadInputException;
@@ -16,7 +17,8 @@ import roost.scan.text.ByteReader;
 /**
  * Asks the calls whether {@link Namesakes} are other people. Where either of two strangers has the
  * rarer allele, they differ at least twice as often as they agree. Two runs of one person seldom
- * differ. Immutable.
+ * differ, but at a rare variant their errors may outnumber its carriers. So only common variants
+ * count. Immutable.
  */
 final class Likeness {
   /** By so many calls, a group must differ more often than it agrees. */
@@ -28,10 +30,19 @@ final class Likeness {
   /** In copies. Dosages that are less apart agree. */
   private static final double APART = 0.75;
 
+  /** A variant is common if one sample in so many has the rarer allele. */
+  private static final int COMMON = 10;
+
+  /** More than a pair, so that its own errors can't make a variant common. */
+  private static final int LEAST_CARRIERS = 3;
+
+  /** So many samples of each list show which variants are common, where the pairs are few. */
+  private static final int WITNESSES = 64;
+
   private final People people;
   private final List<Group> groups;
 
-  /** The compared samples, whether they are written or not. */
+  /** The compared samples and the witnesses, whether they are written or not. */
   private final SampleLists lists;
 
   private final int[] slotOfRow;
@@ -44,6 +55,9 @@ final class Likeness {
     groups.stream()
         .flatMap(group -> group.pairs().stream())
         .forEach(pair -> IntStream.of(pair.row(), pair.other()).forEach(compared::set));
+    if (!groups.isEmpty()) {
+      addWitnesses(people, compared);
+    }
     int[] rows = compared.stream().toArray();
     slotOfRow = new int[people.count()];
     Arrays.fill(slotOfRow, rows.length);
@@ -59,6 +73,25 @@ final class Likeness {
             .map(own -> Arrays.stream(own).filter(slot -> slot < rows.length))
             .map(own -> own.collect(BitSet::new, BitSet::set, BitSet::or))
             .toList();
+  }
+
+  /** Passes over a control that many lists have, since {@link Tally#add} would take only one. */
+  private static void addWitnesses(People people, BitSet rows) {
+    int[] uses = new int[people.count()];
+    for (int list = 0; list < people.lists(); list++) {
+      Arrays.stream(people.rowsOf(list)).forEach(row -> uses[row]++);
+    }
+    for (int list = 0; list < people.lists(); list++) {
+      int[] own = people.rowsOf(list);
+      int median =
+          Arrays.stream(own)
+              .map(row -> uses[row])
+              .sorted()
+              .skip(own.length / 2)
+              .findFirst()
+              .orElse(0);
+      Arrays.stream(own).filter(row -> uses[row] <= median).limit(WITNESSES).forEach(rows::set);
+    }
   }
 
   boolean isNeeded() {
@@ -77,12 +110,21 @@ final class Likeness {
       if (leads[group] < MARGIN) {
         throw people.parted(
             parted,
-            "If not, choose more variants that both have, so that their calls can show it, or give them unlike IIDs.");
+            "If not, choose more variants that both have and that are common, so that their calls can show it, or give them unlike IIDs.");
       }
       if (groups.get(group).withdrawsOneOfFew()) {
         throw people.parted(parted, "If not, list all who stay in --keep instead.");
       }
     }
+  }
+
+  private static boolean isCommon(IntStream slots, double[] copies, double usual, int least) {
+    IntSummaryStatistics carriers =
+        slots
+            .filter(slot -> Double.isFinite(copies[slot]))
+            .map(slot -> Math.abs(copies[slot] - usual) >= APART ? 1 : 0)
+            .summaryStatistics();
+    return carriers.getSum() >= Math.max(least, carriers.getCount() / COMMON);
   }
 
   /** Compares one reducer's variants. Not thread-safe. */
@@ -113,8 +155,19 @@ final class Likeness {
       double[] copies = calls.endAsDosages(false);
       double mean = Arrays.stream(copies).filter(Double::isFinite).average().orElse(0);
       double usual = mean > 1 ? 2 : 0;
+      if (!isCommon(IntStream.range(0, copies.length), copies, usual, LEAST_CARRIERS)) {
+        return;
+      }
+      // A probe that failed in one run has many carriers there, and none in the other.
+      BitSet commonIn = new BitSet();
+      for (int list = 0; list < slotsOfList.size(); list++) {
+        commonIn.set(list, isCommon(slotsOfList.get(list).stream(), copies, usual, 0));
+      }
       for (int group = 0; group < leads.length; group++) {
-        if (Math.abs(leads[group]) >= PLENTY) {
+        People.Doubt parted = groups.get(group).parted();
+        if (Math.abs(leads[group]) >= PLENTY
+            || !commonIn.get(people.firstListOf(parted.row()))
+            || !commonIn.get(people.firstListOf(parted.other()))) {
           continue;
         }
         for (People.Doubt pair : groups.get(group).pairs()) {

@@ -111,19 +111,21 @@ final class Namesakes {
       if (endings.isEmpty()) {
         return iids;
       }
-      if (!numberMembers(endings, rows.size())) {
-        iids.addAll(endings);
-      }
+      iids.addAll(withoutMembersNumbers(endings, rows.size()));
     }
   }
 
-  /** A second run gives an IID twice, and families give it many times. */
-  private static boolean numberMembers(List<Ending> endings, int samples) {
-    long ofMany =
-        endings.stream().collect(groupingBy(Ending::text, counting())).values().stream()
-            .mapToLong(count -> count > 2 ? count : 0)
-            .sum();
-    return SampleName.areNumberedInFamilies((int) ofMany, samples);
+  /**
+   * A second run gives an IID twice, and families give it many times. They say nothing of the other
+   * IIDs in their file.
+   */
+  private static List<Ending> withoutMembersNumbers(List<Ending> endings, int samples) {
+    Map<String, Long> counts = endings.stream().collect(groupingBy(Ending::text, counting()));
+    List<Ending> ofFew =
+        endings.stream().filter(ending -> counts.getOrDefault(ending.text(), 0L) <= 2).toList();
+    return SampleName.areNumberedInFamilies(endings.size() - ofFew.size(), samples)
+        ? ofFew
+        : endings;
   }
 
   /** The whole IID for no parts. Else its last ones, if it may be a FID_IID with such an IID. */

@@ -147,6 +147,10 @@ public final class People {
     return lists.size();
   }
 
+  int firstListOf(int row) {
+    return firstLists.get(row);
+  }
+
   List<Doubt> doubts() {
     return doubts;
   }
