@@ -14,4 +14,4 @@ An allowance for errors in every compared call was weighed and not built. Sequen
 
 **Cost.** A list that parts two clinics' namesakes is refused if only rare variants are chosen, or if the input has under three samples.
 
-**Left, by reading.** If both runs are in one file, probes that fail in over a fifth of one run still count.
+**Left.** If both runs are in one file, probes that fail in over a fifth of one run still count. `WhoIsWhoTest.failedProbesMakeNoStrangersInOneFile` is expected to fail.

@@ -313,6 +313,16 @@ class WhoIsWhoTest extends ScanFixture {
     assertThat(written()).hasSize(2 * PEOPLE - 2).noneMatch(name -> name.endsWith("P3"));
   }
 
+  @Test
+  @KnownBug("Probes that fail in one of a file's two runs pass for common variants")
+  void failedProbesMakeNoStrangersInOneFile() throws IOException {
+    List<String> names = numbered(i -> "plate" + (1 + i % 2) + "_P" + (i + 1) / 2);
+    String calls = "01".repeat(PEOPLE / 2);
+    file("a.vcf", vcf(String.join(" ", names), recordOf(new Marker("1", 1, ".", "A", "C", calls))));
+    remove("plate1 P3");
+    assertRefused("one person or two");
+  }
+
   /** Nobody carries these variants, but each run has false heterozygotes, perhaps by turns. */
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 2", "10, 2"})
