@@ -11,3 +11,8 @@ One that has no page keeps less than a frame on the heap. For each whole frame i
 **Test.** `ManyStreamsTest`.
 
 **Cost.** None below that bound. Above it, a stream waits for a sync for each page or frame.
+
+**The first version stalled what the release could do.** It had places for 512 small files in a heap of 1 GiB, whatever their size. A tester, a model, kept 6,000 files of 68 KiB open, and the others each opened a pipeline. Their signs of life took three workers' cores, and nothing was saved in minutes.
+Small files are now charged by their bytes, up to half of the heap, and `SmallStartTest` shows that. The tester's script then saved all in 66 s, on crowded cores.
+
+**Left.** Nothing bounds a client's resting pipelines, so thousands of open streams beyond that room can still slow the workers.
