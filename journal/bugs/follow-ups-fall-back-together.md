@@ -9,4 +9,6 @@ Now one follow-up at a time may fall back. A turn lapses after two minutes, and 
 
 `SuccessionTest.followUpsThatMustMapAfterAllDoSoInTurns` shows the turns. The two savings have no test.
 
+**My first version crashed the scheduler,** as a tester showed with refused writes. A job that waited no longer opened and shut its phases, so a reduce began without its gatherer. Now only its maps and its homes wait. `aFollowUpThatMustGatherAgainStartsNoReduceWhileItWaitsForItsTurn` failed before.
+
 **The cost,** and what is left: those that waited still run their own maps, one job after another. They could try an excerpt again once the first has ended, but a home keeps its failed excerpt for the job, so that needs a change on the workers too.

@@ -79,6 +79,7 @@ public final class Job {
   private final Workloads workloads;
   private JobRecord record;
   private boolean started;
+  private boolean isPastSample;
 
   /** The counters of the maps that reducers read, which outlast the loss of those maps' output. */
   private @Nullable List<Counter> mapTotals;
@@ -398,7 +399,8 @@ public final class Job {
         abandonBase("one of its kept partitions has grown crowded");
       } else if (needsBoundaries()) {
         ranges.glance();
-      } else if (partsDone() || (shuffle.kept.trySettle() && hasItsTurn())) {
+      } else if (isPastSample || mayCollect()) {
+        isPastSample = true;
         advancePastSample();
       }
       Supplier<Boundaries> boundaries =
@@ -415,8 +417,11 @@ public final class Job {
     recorder.flush(this::handover);
   }
 
-  private boolean hasItsTurn() {
-    return followUp.mayGoOn(shuffle.isRecalling(), entitlement.rank, context.now());
+  /** A follow-up that must map after all asks every worker first, and waits for its turn. */
+  private boolean mayCollect() {
+    return partsDone()
+        || (shuffle.kept.trySettle()
+            && followUp.mayGoOn(shuffle.isRecalling(), entitlement.rank, context.now()));
   }
 
   private Handover handover(TaskResult result) {
@@ -431,7 +436,10 @@ public final class Job {
   }
 
   private void advancePastSample() {
-    shuffle.startCollecting();
+    boolean collects = mayCollect();
+    if (collects) {
+      shuffle.startCollecting();
+    }
     if (plan.reduces() > 0
         && !reducedEarlier
         && tasks.maps.complete()
@@ -451,7 +459,7 @@ public final class Job {
     }
     boolean partsDone = partsDone();
     boolean gathered = tasks.gatherer.tasks.stream().allMatch(recorder::hasLogged);
-    tasks.maps.setOpen(!partsDone && !shuffle.isRecalling());
+    tasks.maps.setOpen(collects && !partsDone && !shuffle.isRecalling());
     tasks.gatherer.setOpen(digest().isPresent());
     tasks.reduces.setOpen(digest().isPresent() && gathered && !record.getBoundaries().getUncut());
     divisions.setOpen(tasks.reduces.isOpen(), parts.stated().getDivisible());

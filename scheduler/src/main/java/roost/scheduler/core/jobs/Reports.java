@@ -56,7 +56,7 @@ final class Reports {
     }
     List<String> reasons = new ArrayList<>();
     if (job.followUp.awaitsTurn()) {
-      reasons.add("Some kept input is lost. Another follow-up is mapping it again, and goes first");
+      reasons.add("It has to run maps after all. Another follow-up does so too, and goes first");
     }
     job.space.reasonToWait().map(Reports::line).ifPresent(reasons::add);
     for (TaskSet taskSet : job.tasks.sets) {

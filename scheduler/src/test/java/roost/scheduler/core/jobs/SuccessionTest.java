@@ -183,6 +183,28 @@ class SuccessionTest {
   }
 
   @Test
+  void aFollowUpThatMustGatherAgainStartsNoReduceWhileItWaitsForItsTurn() throws IOException {
+    id = 9;
+    fallBack();
+    script.running(Phase.MAP).forEach(run -> script.fail(run, AttemptFailure.Blame.CLUSTER, "Cut"));
+    id = Script.JOB;
+    begin(followUp(), true);
+    log();
+    script.collectAt("a2");
+
+    for (int seconds = 0; seconds < 60; seconds++) {
+      List.copyOf(script.runs)
+          .forEach(run -> script.fail(run, AttemptFailure.Blame.CLUSTER, "Cut"));
+      WORKERS.forEach(worker -> answer(worker, WORKERS.indexOf(worker)));
+      script.pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(script.runs).noneMatch(run -> run.id().getJob() == id);
+    assertThat(requireNonNull(script.core.report(id)).getWaitingList())
+        .anyMatch(line -> line.contains("Another follow-up"));
+  }
+
+  @Test
   void aFollowUpWithALargerTableThanItsKeysRunsWhollyOnAHolderOfTheTable() throws IOException {
     script.groups.put(3, List.of("b2"));
     staged.add(Inputs.file("table", Inputs.extent(3, 1, 0, 1 << 20)));
