@@ -165,6 +165,38 @@ class GeneKitsTest extends ScanFixture {
     assertThat(job.summary()).contains("Sets adjusted for batches or kits of their own");
   }
 
+  /** Its people have higher values, and the gene lowers them as much. */
+  @Test
+  void aSubstudyInAMergedFileKeepsItsTrueGene() throws IOException {
+    makeCohort(-2, 0, false);
+    int sequenced = SAMPLES / 5;
+    Random random = new Random(3);
+    int[] burden = new int[SAMPLES];
+    for (int variant = 0; variant < VARIANTS; variant++) {
+      Arrays.fill(copies[variant], -1);
+      if (variant < 6) {
+        Arrays.fill(copies[variant], 0, sequenced, 0);
+        for (int i : random.ints(0, sequenced).distinct().limit(14).toArray()) {
+          copies[variant][i] = 1;
+          burden[i]++;
+        }
+      }
+    }
+    IntFunction<String> line =
+        i ->
+            "S%d %s %d"
+                .formatted(
+                    i, random.nextGaussian() + (i < sequenced ? 1.5 : 0) - 1.2 * burden[i], i % 2);
+    table = "IID Y CASE\n" + each(0, SAMPLES, line, "\n") + "\n";
+    writeBatchesOf(SAMPLES);
+
+    assertThat(Scans.rows(scan("").table("Y/")))
+        .filteredOn(row -> row.get(2).equals("G0") && row.get(4).equals("0.01"))
+        .singleElement()
+        .satisfies(row -> assertThat(number(row, BETA)).isCloseTo(-1.2, within(0.35)))
+        .satisfies(row -> assertThat(number(row, P)).isLessThan(1e-10));
+  }
+
   @ParameterizedTest
   @CsvSource({"NOISE, false", "'TOWN,NOISE', false", "NOISE, true"})
   void rowsAreThoseWithTheBatchAsACovariate(String covariates, boolean overlap) throws IOException {

@@ -13,13 +13,11 @@ import roost.scan.sums.SampleLists;
  * were merged, batches are tiny, or calls failed. Each stands for its {@link CalledMeans mean}.
  */
 final class Gaps {
-  /** A batch that lists only what it carries is taken to be this large at most. */
-  private static final int MOST_CALLS_PER_COPY = 64;
-
   private final SampleLists lists;
   private final Batches batches;
   private final CalledMeans calledMeans;
   private final SparseStore store;
+  private final CallsAroundCarriers aroundCarriers;
   private final List<Lack> lacks = new ArrayList<>();
 
   /** Places among those. A kit's variants all lack the same samples. */
@@ -30,14 +28,12 @@ final class Gaps {
   private int[] counts = {};
   private int variants;
 
-  /** Those that are called only in a few samples around their carriers. */
-  private int aroundCarriers;
-
   Gaps(GeneStudy study, SparseStore store) {
     lists = study.lists();
     batches = study.batches();
     calledMeans = study.calledMeans();
     this.store = store;
+    aroundCarriers = new CallsAroundCarriers(lists);
   }
 
   /** Takes a variant that has a column of its own. */
@@ -85,9 +81,7 @@ final class Gaps {
   /** The slots that lack a variant, in order. It becomes a part of their patterns. */
   private int[] lacking(Member variant) {
     int[] slots = variant.missing();
-    int called = variant.listed(lists) - slots.length;
-    aroundCarriers +=
-        3L * called < slots.length && called <= MOST_CALLS_PER_COPY * variant.copies() ? 1 : 0;
+    aroundCarriers.add(variant);
     if (!batches.pooled().isEmpty()) {
       BitSet all = (BitSet) batches.pooled().clone();
       all.andNot(lists.slotsOf(variant.lists()));
@@ -114,7 +108,7 @@ final class Gaps {
    * smallest batches.
    */
   boolean mayFollowCarriers() {
-    return 4 * aroundCarriers > variants;
+    return aroundCarriers.areLikely();
   }
 
   List<Lack> lacks() {

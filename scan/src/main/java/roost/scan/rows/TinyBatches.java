@@ -7,6 +7,7 @@ import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import roost.scan.levels.LevelFit;
+import roost.scan.stats.PValues;
 import roost.scan.sums.Calls;
 import roost.scan.sums.SampleLists;
 
@@ -20,6 +21,9 @@ final class TinyBatches {
 
   /** Fewer batches can't add up to a hit. */
   private static final int FEWEST = 10;
+
+  /** What the listing explains is only an estimate, which leaves out the covariates. */
+  private static final double MARGIN = 2;
 
   private final int lists;
 
@@ -77,9 +81,52 @@ final class TinyBatches {
       return OptionalDouble.empty();
     }
     double moved = products / centred * alongShares(calls, row.used()) / Math.sqrt(variance);
-    return Math.abs(moved * row.statistic()) > GuardedRow.KEPT
-        ? row.log10PBeside(List.of(shares), List.of())
-        : OptionalDouble.empty();
+    if (!(Math.abs(moved * row.statistic()) > GuardedRow.KEPT)) {
+      return OptionalDouble.empty();
+    }
+    // The shares may be nearly the phenotype, so the fit takes no more than the listing explains.
+    double kept = Math.clamp(1 - MARGIN * explainedByListing(row), 0, 1);
+    double most = PValues.log10Normal(kept * PValues.normalDeviate(row.log10P()));
+    if ((most - row.log10P()) * PValues.LN_10 <= GuardedRow.KEPT) {
+      return OptionalDouble.empty();
+    }
+    return row.log10PBeside(List.of(shares), List.of()).stream()
+        .map(refitted -> Math.min(refitted, most))
+        .findAny();
+  }
+
+  /**
+   * The share of the row's score that is expected if tiny batches list only what they carry. One
+   * that would have no carrier with a chance of p then has p / (1 − p) too many copies. Together
+   * that is no more than the tiny batches' samples without a call would have had.
+   */
+  private double explainedByListing(GuardedRow row) {
+    BitSet used = row.used();
+    double level = used.stream().mapToDouble(row::residual).average().orElse(0);
+    double[] copiesAndScore = new double[2];
+    LevelFit.Genotype.of(row.variant().calls().carriers())
+        .addTo(
+            (slot, g) -> {
+              if (used.get(slot)) {
+                copiesAndScore[0] += g;
+                copiesAndScore[1] += g * (row.residual(slot) - level);
+              }
+            });
+    double mean = copiesAndScore[0] / row.usable();
+    double lacking = 0;
+    double excess = 0;
+    double score = 0;
+    for (int slot : slots) {
+      if (used.get(slot)) {
+        double own = mean / Math.expm1(mean / shares[slot]);
+        excess += own;
+        score += own * (row.residual(slot) - level);
+      } else if (row.isUsable(slot)) {
+        lacking += mean;
+      }
+    }
+    double share = Math.min(1, lacking / excess) * score / copiesAndScore[1];
+    return Double.isNaN(share) ? 0 : share;
   }
 
   /** The shares' product with the centred genotype, over its length. */

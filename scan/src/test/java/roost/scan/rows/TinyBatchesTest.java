@@ -85,4 +85,24 @@ class TinyBatchesTest {
     cohort.covariate("PAIRED", i -> i < PAIRED ? 1 : 0);
     assertSound(rows(false, 1, 0.02));
   }
+
+  /** The last batch lists none of them, as a file of Y doesn't. The first may lack them too. */
+  @ParameterizedTest
+  @CsvSource({"0, 0.3, 0.45", "1, 0.3, 0.45", "0, 0.004, 0.04"})
+  void casesInTinyBatchesKeepTheirHits(int lacking, double ofControls, double ofCases)
+      throws IOException {
+    int cases = 12 * 48;
+    cohort.batches(IntStream.rangeClosed(1, 12).map(batch -> 48 * batch).toArray());
+    cohort.batches.add(IntStream.range(cases, SAMPLES).toArray());
+    int[] first = cohort.batches.getFirst();
+    cohort.batches.subList(0, lacking).clear();
+    cohort.variant(i -> cohort.call(i < cases ? ofCases : ofControls));
+    cohort.batches.clear();
+    cohort.batches.add(first);
+    cohort.batches.add(IntStream.range(SAMPLES - 400, SAMPLES).toArray());
+    cohort.variant(_ -> cohort.call(0.3));
+    cohort.phenotype("Y", i -> i < cases ? 1 : 0);
+
+    assertThat(new Reduction(cohort, folder).run().rows("Y").getFirst().log10P()).isLessThan(-6);
+  }
 }
