@@ -16,4 +16,4 @@ To count every signal would fail the many scripts that end with `kill $!`. So a 
 An orphan that is killed within its first tenth of a second is missed. Where the hard limit on file locks is finite, only the session tells a run's processes.
 
 **The fix broke `xz … & …; kill $!`,** which a later tester showed. `xz` raises the signal again, and while the kernel frees its memory it shows neither a signal nor a handler. So it passed for a sound orphan that was killed later. A process that is exiting now counts as dead, which `evenOneThatIsAlreadyDying` checks.
-A helper that took over 3 s to tidy up [failed its run too](each-blames-a-slow-helper.md).
+A helper that takes over 3 s to tidy up still fails its run, unless the script waits for it. To excuse it would also excuse a JVM that an admin has stopped, and a failure is the safer mistake.

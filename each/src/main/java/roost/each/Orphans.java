@@ -29,15 +29,17 @@ import roost.throttle.Libc;
  * Learns how a run's processes end once their parents are gone, which no script can. Linux makes
  * them children of this process. Thread-safe.
  *
- * <p>A crash always counts. But scripts kill their own helpers, and a status doesn't tell who sent
- * a signal. So any other signal counts only if the orphan was seen before it came, and a request to
- * stop only if a stranger sent it or the program had ended by then. {@link StopRequests} knows the
- * senders.
+ * <p>Scripts kill their own helpers, and nothing tells who sent a signal. A crash always counts.
+ * Any other signal counts only if the orphan was seen before it came, and a request to stop only if
+ * the program had ended by then.
  */
 final class Orphans {
   private static final int PR_SET_CHILD_SUBREAPER = 36;
   private static final int WNOHANG = 1;
   private static final int SIGPIPE = 13;
+
+  /** HUP, INT and TERM. */
+  private static final Set<Integer> REQUESTS_TO_STOP = Set.of(1, 2, 15);
 
   /** ILL, TRAP, ABRT, BUS, FPE, SEGV, XCPU, XFSZ and SYS, which no script sends. */
   private static final Set<Integer> CRASHES = Set.of(4, 5, 6, 7, 8, 11, 24, 25, 31);
@@ -56,9 +58,9 @@ final class Orphans {
   /** With its status as a shell gives it. */
   record Killed(String program, int status) {}
 
-  /** An orphan when it was first seen. The sets of signals have signal 1 in their lowest bit. */
-  private record Sighting(long nanos, long pending, long handled, long blocked) {
-    static final Sighting DISMISSED = new Sighting(0, -1, 0, 0);
+  /** An orphan when it was first seen. Both sets of signals have signal 1 in their lowest bit. */
+  private record Sighting(long nanos, long pending, long handled) {
+    static final Sighting DISMISSED = new Sighting(0, -1, 0);
 
     static Sighting of(long pid) {
       try {
@@ -68,8 +70,7 @@ final class Orphans {
             : new Sighting(
                 System.nanoTime(),
                 signals(status, "ShdPnd:") | signals(status, "SigPnd:"),
-                signals(status, "SigCgt:"),
-                signals(status, "SigBlk:"));
+                signals(status, "SigCgt:"));
       } catch (IOException gone) {
         return DISMISSED;
       }
@@ -87,19 +88,6 @@ final class Orphans {
           .orElseThrow(IOException::new);
     }
 
-    boolean handlesARequestToStop() {
-      return hasARequestToStop(handled);
-    }
-
-    static boolean hasARequestToStop(long signals) {
-      return StopRequests.SIGNALS.stream().anyMatch(signal -> (signals >>> (signal - 1) & 1) != 0);
-    }
-
-    /** No watch sees a signal that is taken without a handler. */
-    boolean mayWaitFor(int signal) {
-      return ((blocked & ~handled) >>> (signal - 1) & 1) != 0;
-    }
-
     boolean mayHaveHad(int signal) {
       long had = pending | (System.nanoTime() - nanos < TIDYING_NANOS ? handled : 0);
       return (had >>> (signal - 1) & 1) != 0;
@@ -109,13 +97,11 @@ final class Orphans {
   private final ProcessFamily family;
   private final Map<Long, Sighting> seen = new HashMap<>();
   private final Map<Long, Sighting> seenAfterProgram = new HashMap<>();
-  private final StopRequests requests;
   private @Nullable Killed killed;
 
   /** Make it before the family can have any. */
   Orphans(ProcessFamily family) {
     this.family = family;
-    requests = new StopRequests(family);
     try {
       int _ = (int) PRCTL.invokeExact(PR_SET_CHILD_SUBREAPER, 1L);
     } catch (Throwable e) {
@@ -127,57 +113,27 @@ final class Orphans {
   synchronized boolean look() {
     Map<Long, String> programs = family.adopted();
     programs.keySet().forEach(pid -> seen.computeIfAbsent(pid, Sighting::of));
-    if (!programs.isEmpty()) {
-      if (family.leaderRunsAJob()) {
-        family.orphansAndTheirs().forEach(requests::watch);
-      } else {
-        programs.keySet().forEach(pid -> seenAfterProgram.computeIfAbsent(pid, Sighting::of));
-        family.leftovers().keySet().forEach(process -> watchLeftover(process.pid()));
-      }
+    if (!programs.isEmpty() && !family.leaderRunsAJob()) {
+      programs.keySet().forEach(pid -> seenAfterProgram.computeIfAbsent(pid, Sighting::of));
     }
     programs.forEach(
-        (pid, program) -> {
-          if (!requests.isWatching(pid)) {
-            collect(pid).ifPresent(status -> noteEnd(pid, program, status));
-          }
-        });
-    requests.forgetCollected();
+        (pid, program) -> collect(pid).ifPresent(status -> noteEnd(pid, program, status)));
     return !programs.isEmpty();
   }
 
-  private void watchLeftover(long pid) {
-    // The script's last request may be under way: first pending, and then held for the watch.
-    if (!Sighting.hasARequestToStop(Sighting.of(pid).pending)
-        && !ProcessFamily.waitsForItsTracer(pid)) {
-      Sighting orphan = seenAfterProgram.get(pid);
-      // One that has no handler is cut short, whoever else sends the signal.
-      requests.allowOnly(
-          pid,
-          orphan == null || orphan.handlesARequestToStop() ? family::has : sender -> sender == pid);
-    }
-    requests.watch(pid);
-  }
-
+  /** SIGPIPE only says that its reader had enough. */
   private void noteEnd(long pid, String program, int status) {
-    if (killed == null && counts(pid, Supervisors.signalOf(status))) {
-      killed = new Killed(program, status);
-    }
+    int signal = Supervisors.signalOf(status);
+    Sighting first =
+        (REQUESTS_TO_STOP.contains(signal) ? seenAfterProgram : seen)
+            .getOrDefault(pid, Sighting.DISMISSED);
     seen.remove(pid);
     seenAfterProgram.remove(pid);
-  }
-
-  /** SIGPIPE only says that its reader had enough. */
-  private boolean counts(long pid, int signal) {
-    if (CRASHES.contains(signal) || requests.aStrangerSent(signal)) {
-      return true;
+    boolean counts =
+        CRASHES.contains(signal) || (signal != 0 && signal != SIGPIPE && !first.mayHaveHad(signal));
+    if (killed == null && counts) {
+      killed = new Killed(program, status);
     }
-    Sighting first =
-        (StopRequests.SIGNALS.contains(signal) ? seenAfterProgram : seen)
-            .getOrDefault(pid, Sighting.DISMISSED);
-    return signal != 0
-        && signal != SIGPIPE
-        && !first.mayHaveHad(signal)
-        && (first.mayWaitFor(signal) || !requests.wasOwnDoing(pid, signal));
   }
 
   /** Kills a process without counting that. */
@@ -190,7 +146,6 @@ final class Orphans {
   synchronized Optional<Killed> takeKilled() {
     Optional<Killed> first = Optional.ofNullable(killed);
     killed = null;
-    requests.beginNextRun();
     seen.clear();
     seenAfterProgram.clear();
     return first;

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import roost.api.TaskContext;
 import roost.folders.DiskWatch;
 import roost.folders.SpaceLedger.Gauge;
+import roost.testing.KnownBug;
 
 @Timeout(120)
 class LauncherTest {
@@ -102,7 +103,7 @@ class LauncherTest {
   private static final String SLOW_HELPER =
       """
       mkfifo fifo
-      bash -c 'tidy() { : >tidying; sleep 3.5; %s; }; trap tidy TERM; echo $$ >pid
+      bash -c 'tidy() { : >tidying; sleep 8; exit 143; }; trap tidy TERM; echo $$ >pid
         while :; do read -t 0.1 <>fifo; done' &
       until [ -s pid ]; do sleep 0.01; done
       """;
@@ -111,50 +112,34 @@ class LauncherTest {
   private static final String KILL_AND_SEE_IT_TIDY =
       "kill $!; until [ -e tidying ]; do sleep 0.01; done";
 
-  @ParameterizedTest
-  @ValueSource(strings = {"exit 143", "trap - TERM; kill $$"})
-  void evenOneThatTakesLongToEnd(String ending) throws IOException {
+  @Test
+  @KnownBug("Nothing tells that the script sent the signal, once it is over 3 s ago")
+  void evenOneThatTakesLongToEnd() throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
-      Launcher.Exit exit = run(launcher, "", SLOW_HELPER.formatted(ending) + KILL_AND_SEE_IT_TIDY);
+      Launcher.Exit exit = run(launcher, "", SLOW_HELPER + KILL_AND_SEE_IT_TIDY);
       assertThat(exit.status()).as(exit.output()).isZero();
     }
   }
 
   @Test
-  void butTheSameHelperFailsItsRunIfItIsStoppedFromOutside() throws Exception {
-    assertThat(stopFromOutside(SLOW_HELPER.formatted("exit 143"))).isEqualTo(143);
-  }
-
-  @Test
-  void andSoDoesAShellWhoseChildIsStoppedFromOutside() throws Exception {
-    assertThat(stopFromOutside("mkfifo fifo; (sh -c 'echo $$ >pid; exec cat <>fifo'; exit $?) &"))
-        .isEqualTo(143);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"%s", "%s; exit $?"})
-  void orAnOrphanThatIsStoppedFromOutsideWhileTheScriptGoesOn(String orphan) throws Exception {
+  @KnownBug("While the script goes on, an outsider's request to stop passes for its own")
+  void anOrphanThatIsStoppedFromOutsideFailsItsRun() throws Exception {
     String script =
-        "mkfifo fifo; ( (%s) & echo $! >orphan); while kill -0 $(cat orphan); do sleep 0.01; done"
-            .formatted(orphan.formatted("sh -c 'echo $$ >pid; exec cat <>fifo'"));
+        """
+        mkfifo fifo; (sh -c 'echo $$ >pid; exec cat <>fifo' & echo $! >orphan)
+        while kill -0 $(cat orphan); do sleep 0.01; done
+        """;
     assertThat(stopFromOutside(script)).isEqualTo(143);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"kill $(cat pid)", "sh -c 'kill $(cat pid)'"})
-  void aScriptMayEndAnOrphanThatIsWatchedAsItExits(String kill) throws IOException {
-    String script =
-        """
-        rm -f pid; (sh -c 'echo $$ >pid; exec cat <>fifo' &)
-        until grep -qs 'TracerPid:.[1-9]' /proc/$(cat pid)/status; do sleep 0.01; done
-        """;
+  /** A tracer would have signals that it ignores cut its writes short. */
+  @Test
+  void anOrphanIsNotTraced() throws IOException {
     try (Launcher launcher = new Launcher(context(), folder, Map.of())) {
-      assertThat(run(launcher, "", "mkfifo fifo").status()).isZero();
-      for (int i = 0; i < 10; i++) {
-        Launcher.Exit exit = run(launcher, "", script + kill);
-        assertThat(exit.status()).as(exit.output()).isZero();
-      }
+      Launcher.Exit exit = run(launcher, "", "(sh -c 'sleep 1; cat /proc/$$/status >status' &)");
+      assertThat(exit.status()).as(exit.output()).isZero();
     }
+    assertThat(folder.resolve("status")).content().contains("TracerPid:\t0\n");
   }
 
   @ParameterizedTest
@@ -176,9 +161,6 @@ class LauncherTest {
         Thread.sleep(10);
       }
       long helper = Long.parseLong(Files.readString(pid).strip());
-      while (Files.readString(Path.of("/proc/" + helper + "/status")).contains("TracerPid:\t0")) {
-        Thread.sleep(10);
-      }
       ProcessHandle.of(helper).orElseThrow().destroy();
       return running.get().status();
     }

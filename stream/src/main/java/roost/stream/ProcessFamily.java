@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,26 +104,6 @@ public final class ProcessFamily {
     return programs;
   }
 
-  /** The living ones among the {@link #adopted} and their descendants. */
-  public synchronized List<Long> orphansAndTheirs() {
-    Map<String, Status> members = members();
-    members.remove(Long.toString(leader.pid()));
-    Set<String> reached = new HashSet<>(Set.of(Long.toString(ProcessHandle.current().pid())));
-    List<Long> found = new ArrayList<>();
-    for (int before = -1; before != found.size(); ) {
-      before = found.size();
-      members.forEach(
-          (pid, status) -> {
-            if (!status.hasEnded()
-                && reached.contains(status.field(PARENT_FIELD))
-                && reached.add(pid)) {
-              found.add(Long.parseLong(pid));
-            }
-          });
-    }
-    return found;
-  }
-
   /** Whether the leader has a child with a process group of its own. */
   public synchronized boolean leaderRunsAJob() {
     String own = Long.toString(leader.pid());
@@ -140,10 +119,6 @@ public final class ProcessFamily {
     return flags.isEmpty() || (Long.parseLong(flags) & PF_EXITING) != 0;
   }
 
-  public static boolean waitsForItsTracer(long pid) {
-    return Status.of(Long.toString(pid)).state().equals("t");
-  }
-
   /** A killed heartbeat loop leaves its {@code sleep}, which may hold pipes but never writes. */
   public static boolean onlySleep(Map<ProcessHandle, String> programs) {
     return programs.values().stream().allMatch("sleep"::equals);
@@ -151,7 +126,7 @@ public final class ProcessFamily {
 
   /** Whether one was stopped by a signal, or waits for a device. */
   public synchronized boolean isHeldUp() {
-    return members().values().stream().anyMatch(status -> "TtD".contains(status.state()));
+    return members().values().stream().anyMatch(status -> "TD".contains(status.state()));
   }
 
   /** A number that changes whenever they have used the CPU. */
@@ -211,10 +186,6 @@ public final class ProcessFamily {
         }
       }
     }
-  }
-
-  public boolean has(long pid) {
-    return isMember(Long.toString(pid));
   }
 
   private boolean isMember(String pid) {
