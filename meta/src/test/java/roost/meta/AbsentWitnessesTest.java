@@ -11,6 +11,7 @@ import roost.wire.RoostException;
 import roost.wire.proto.Command;
 import roost.wire.proto.Heartbeat;
 import roost.wire.proto.Relocate;
+import roost.wire.proto.SetDraining;
 import roost.wire.proto.Upkeep;
 
 /**
@@ -64,6 +65,18 @@ class AbsentWitnessesTest {
   @Test
   void twoFailuresHoldNothing() throws RoostException {
     electWithout(2, 8);
+    assertThat(trust()).isEqualTo(Trust.NORMAL);
+  }
+
+  @Test
+  void norDoWitnessesThatWereDrained() throws RoostException {
+    electWithout(0, 8);
+    cluster.log.run(
+        Command.newBuilder()
+            .setSetDraining(SetDraining.newBuilder().addAllWorkers(panel).setDraining(true)));
+    panel.forEach(cluster::stop);
+    elect();
+
     assertThat(trust()).isEqualTo(Trust.NORMAL);
   }
 

@@ -152,7 +152,7 @@ public final class Topology {
     return worker != null && worker.getIncarnation() == incarnation;
   }
 
-  boolean isInService(String name) {
+  public boolean isInService(String name) {
     return workers.containsKey(name) && !draining.contains(name);
   }
 

@@ -198,13 +198,14 @@ public final class LossWatch {
         && state.activeFormat() >= WITNESSES_LOGGED_SINCE_FORMAT;
   }
 
-  /** Only a leader that awaited none can have forgotten one of them. */
+  /**
+   * One that is draining or forgotten was witness no longer, though no command may have said so.
+   */
   private synchronized boolean awaitsWitness() {
     List<String> logged = state.cluster().getWitnessesList();
     return !logged.isEmpty()
         && logged.stream()
-            .allMatch(
-                name -> !examined.contains(name) && state.topology().findWorker(name) != null);
+            .allMatch(name -> !examined.contains(name) && state.topology().isInService(name));
   }
 
   /**
