@@ -647,3 +647,5 @@ The reader was a model that had written none of these, and read them without run
 | The client's `FakeMeta` and `FakeWorker`, the scheduler's simulation | A log index, plain connections, hooks, and pulls that take time | As strict. The hooks and the pulls are off unless a test asks |
 | The fault runner | Three more faults | The older ones keep their limits, order and draws. The new ones end each round |
 | The benchmark's bystander | Sizes are spread evenly, not drawn | Its checks are the same. Earlier figures are not comparable |
+
+After that reading, `each`'s tracing was [taken out](bugs/each-blames-a-slow-helper.md). Its cases in `LauncherTest`, which no release had, became two expected failures, and three that needed a tracer are gone. Nobody else has read that.

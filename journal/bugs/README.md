@@ -68,6 +68,9 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [`--region` missed another strand or build, or refused sound arrays](region-judged-batches-nearby.md)
 - [Symbolic alleles with other contents became one row](symbolic-content-pooled.md)
 - [`--ref-first` split every variant, or did nothing](ref-first-splits-or-does-nothing.md)
+- [At rare variants, two runs of one plate passed for strangers](genotypes-writes-withdrawn-at-rare-variants.md)
+- [A few trios in a file let a withdrawn person be written](genotypes-writes-withdrawn-beside-trios.md)
+- [`--keep` took another clinic's namesake if just one number overlapped](keep-takes-namesake-at-one-overlap.md)
 
 ## Tables and lists of samples
 
@@ -121,6 +124,7 @@ Each file describes the code of its time. The manual lists the [known issues](..
 - [Additive rows on X were too bold without a covariate for the sex](additive-x-too-bold.md)
 - [Tiny batches that list only what they carry made hits](tiny-batches-make-hits.md)
 - [Wild values without peers were too bold](wild-values-without-peers.md)
+- [The guards for tiny batches lost true hits](guards-for-tiny-batches-lose-hits.md)
 
 ## Gene tests
 

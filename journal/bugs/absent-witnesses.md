@@ -20,4 +20,7 @@ One witness's report ends the hold, or shows the loss. So does `meta resume --an
 
 **Cost.** If all three are dead at an election, no space returns and no drain ends until an admin acts.
 
+**The first version** also waited for witnesses that had been drained and switched off, as a tester showed: on a quiet cluster no command had named new ones. A panel with a draining member is now not waited for, which `norDoWitnessesThatWereDrained` shows.
+The panel can still lie in one rack if nothing was saved since a second joined.
+
 **Left.** A save is acknowledged when one witness has synced it. If the power fails before the others have, and only they come back, the loss is still unnoticed. So it is if the lost changes include a change of the witnesses, and only the earlier ones come back.

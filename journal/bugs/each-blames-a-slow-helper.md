@@ -11,10 +11,11 @@
 | Ignore 143 from a process with a handler | Saves the admin's JVM's cut file |
 | Run again, and believe a repeat | A daemon that frees memory with SIGTERM repeats itself too |
 | Have seccomp report the script's calls of `kill` | A reported call can fail with EINTR, as when `dash` gets SIGCHLD. It also needs `no_new_privs` |
-| **Trace what is left once the program has ended** | Chosen. The others were judged on paper |
+| **Trace what is left once the program has ended** | Built, and **taken out again.** The others were judged on paper |
 
-**Fix.** A `SignalWatch` attaches to each such process, passes its signals on, and notes those whose sender is not of the run. HUP, INT or TERM is the run's own doing if none came from outside, to the orphan or to any other leftover: a shell exits with its child's status.
+**The attempt** was `1a36dcd0`, and `2cf4ab5a` widened it. A tracer attached to each such process, passed its signals on, and noted their senders. That passed the slow helper, and failed a run whose helper an outsider had stopped.
 
-**Tests.** In `LauncherTest`, `evenOneThatTakesLongToEnd` failed without it. The two after it keep the earlier fix.
+**Why it is gone.** Linux drops a signal that a process ignores, unless the process is traced. So a child's end cut a blocked write short, and `python3 -u` lost the rest. A tester, a model, had a sound script save 7,405 of 100,000 rows with exit 0.
+Traced programs' `epoll_wait` failed too, and AddressSanitizer refused to run. That is far worse than a run that fails, and no tracer can undo it.
 
-**Cost and limits.** A thread for each process that outlives its program, and no debugger can attach to one. The old rule holds where `ptrace` is forbidden, and for a process that takes signals with `sigwait`.
+**The bug is open.** `LauncherTest.evenOneThatTakesLongToEnd` is expected to fail, and `anOrphanIsNotTraced` keeps the tracer out.
